@@ -143,10 +143,16 @@ func planTable(plan *readPlan, versions []catalog.RetiredTable, from, to *source
 	if to.versions = versions; from != nil && hasColumnsOf(to.Table, from.Table) {
 		to.addUniqueIndexes(from.Relation) // The subscriber may still have an index that the commit drops.
 	}
+	// The subscriber may lack a key that the commit declares, and lacks the values of one that it fills.
+	declaresKey := from != nil && !to.hasKeyOf(from) && (len(versions) == 1 || publication.ListKeyIDs(from.Table) == nil)
+	if declaresKey || slices.ContainsFunc(versions, func(version catalog.RetiredTable) bool { return fillsKey(version, to) }) {
+		to.target = new(*to.target)
+		to.target.identityOrdinals, plan.addedTargets = nil, append(plan.addedTargets, to.target)
+	}
 	isTruncated, isConverted := last.TruncateCount != first.TruncateCount, slices.ContainsFunc(versions[:len(versions)-1], isKeyConverted)
 	deleted := getDeletedRows(from, to)
 	canDelete := deleted != nil && from.target.publishes(catalog.PublishDelete)
-	isRewrittenUnderSameKey := !isTruncated && len(versions) > 1 && !isConverted && deleted != from && publication.ListKeyIDs(to.Table) != nil
+	isRewrittenUnderSameKey := !isTruncated && len(versions) > 1 && !isConverted && deleted != from && to.hasKeyOf(from) && publication.ListKeyIDs(to.Table) != nil
 	deletesTruncatedRows := isTruncated && canDelete && to.target.publishes(catalog.PublishTruncate)
 	switch {
 	case from != nil && slices.ContainsFunc(versions, isConversionMixed):
@@ -174,12 +180,6 @@ func planSteps(plan *readPlan, versions []catalog.RetiredTable, from, to *source
 	// Until the last conversion of the key, the updates of another rewrite would have keys that the subscriber has converted already.
 	isOmitted := func(i int) bool {
 		return versions[i].IsKeyConverted || versions[i+1].IsUnwritten && slices.ContainsFunc(versions[i+1:], isKeyConverted)
-	}
-	// The subscriber lacks the values of a key that the commit fills, or that it declares on columns which it has written.
-	declaresKey := len(versions) == 1 && from != nil && !slices.Equal(publication.ListKeyIDs(from.Table), publication.ListKeyIDs(to.Table))
-	if declaresKey || slices.ContainsFunc(versions, func(version catalog.RetiredTable) bool { return fillsKey(version, to) }) {
-		to.target = new(*to.target)
-		to.target.identityOrdinals, plan.addedTargets = nil, append(plan.addedTargets, to.target)
 	}
 	var filledIDs []schema.ColumnID
 	for start := 0; start < len(versions); {
@@ -243,7 +243,9 @@ func getDeletedRows(from, to *source) *source {
 // getEarlyChanges returns the source for the changes of first, the table before its first rewrite or truncation.
 // They keep their definition if it is unchanged until then, so that a subscriber can apply them before it converts its rows.
 func getEarlyChanges(plan *readPlan, first *catalog.Relation, from, to *source, step int) *source {
-	if from != nil && from.target.ID == to.target.ID && first.FormatName() == from.FormatName() && first.KeepsColumnsOf(from.Relation) &&
+	// No record tells whether a root was renamed before the rewrite of its partition.
+	if from != nil && from.target.ID == to.target.ID && (from.ID == from.target.ID || from.target.FormatName() == to.target.FormatName()) &&
+		first.FormatName() == from.FormatName() && first.KeepsColumnsOf(from.Relation) &&
 		len(first.Table.Columns) == len(from.Table.Columns) {
 		early := new(*from)
 		early.versions, early.omitsInserts = to.versions, to.omitsInserts

@@ -28,9 +28,11 @@ type source struct {
 	// stored, if not nil, is the definition of the prefix. ordinals has its column for each of Relation's, or -1.
 	stored   *catalog.Relation
 	ordinals []int
-	// storedTypes has the type of each of those columns. versions, if not nil, has the table under each prefix of the commit.
-	storedTypes []types.Type
-	versions    []catalog.RetiredTable
+	// storedTypes has the type of each of those columns, or else that of its element of missingValues.
+	// versions, if not nil, has the table under each prefix of the commit.
+	storedTypes   []types.Type
+	missingValues []types.Datum
+	versions      []catalog.RetiredTable
 	// previousTarget is set if the subscriber got the rows of stored under that definition, whose filters then apply.
 	previousTarget *table
 	// isLossy is set if a value that does not fit its new type may become NULL, because it is only compared or not in the key.
@@ -71,7 +73,7 @@ func (s *source) getPrefix() keys.TableID {
 func (s *source) withStored(stored *catalog.Relation, step int) *source {
 	converted := *s
 	converted.stored, converted.ordinals, converted.step = stored, make([]int, len(s.Table.Columns)), step
-	converted.storedTypes = make([]types.Type, len(s.Table.Columns))
+	converted.storedTypes, converted.missingValues = make([]types.Type, len(s.Table.Columns)), make([]types.Datum, len(s.Table.Columns))
 	versions := s.versions
 	for len(versions) > 0 && versions[0].Table.ID != stored.Table.ID {
 		versions = versions[1:]
@@ -79,6 +81,11 @@ func (s *source) withStored(stored *catalog.Relation, step int) *source {
 	for i, column := range s.Table.Columns {
 		if converted.ordinals[i] = stored.Table.FindColumnByID(column.ID); converted.ordinals[i] >= 0 {
 			converted.storedTypes[i] = getTypeWithLastLabels(stored.Table.Columns[converted.ordinals[i]], versions, column.Type)
+		} else if first := slices.IndexFunc(versions, func(version catalog.RetiredTable) bool { return version.Table.FindColumnByID(column.ID) >= 0 }); first >= 0 {
+			added := versions[first].Table.Columns[versions[first].Table.FindColumnByID(column.ID)] // A later rewrite clears its missing value.
+			converted.storedTypes[i], converted.missingValues[i] = getTypeWithLastLabels(added, versions[first:], column.Type), added.MissingValue
+		} else {
+			converted.storedTypes[i], converted.missingValues[i] = column.Type, column.MissingValue
 		}
 	}
 	return &converted
@@ -134,10 +141,14 @@ func keepsColumn(previous, next *schema.Table, ordinal int) bool {
 	return nextOrdinal >= 0 && (hasSameValues(column.Type, next.Columns[nextOrdinal].Type) || column.Type.IsSameEnum(next.Columns[nextOrdinal].Type))
 }
 
+func (s *source) hasKeyOf(previous *source) bool {
+	return slices.Equal(publication.ListKeyIDs(previous.Table), publication.ListKeyIDs(s.Table))
+}
+
 // canIdentify reports whether a subscriber finds the rows that it got from previous by their identity under s.
 func (s *source) canIdentify(previous *source) bool {
 	keyIDs := publication.ListKeyIDs(previous.Table)
-	return slices.Equal(keyIDs, publication.ListKeyIDs(s.Table)) && !slices.ContainsFunc(previous.target.ordinals, func(ordinal int) bool {
+	return (s.hasKeyOf(previous) || keyIDs == nil && s.target.identityOrdinals == nil) && !slices.ContainsFunc(previous.target.ordinals, func(ordinal int) bool {
 		id := previous.Table.Columns[ordinal].ID
 		return (slices.Contains(keyIDs, id) || keyIDs == nil && s.Table.FindColumnByID(id) >= 0) && !keepsColumn(previous.Table, s.Table, ordinal)
 	})
@@ -177,15 +188,17 @@ func (r storedRow) decode(environment *expr.Environment, action catalog.Actions)
 func (s *source) convertRow(stored []types.Datum) (row []types.Datum, err error) {
 	row = make([]types.Datum, len(s.ordinals))
 	for i, ordinal := range s.ordinals {
+		value := s.missingValues[i]
+		if ordinal >= 0 {
+			value = stored[ordinal]
+		}
 		switch column := s.Table.Columns[i]; {
 		case column.IsHidden:
 			row[i] = types.NewInt(0)
-		case ordinal < 0:
-			row[i] = column.MissingValue
-		case stored[ordinal].IsNull() || s.storedTypes[i] == column.Type:
-			row[i] = stored[ordinal]
+		case value.IsNull() || s.storedTypes[i] == column.Type:
+			row[i] = value
 		default:
-			text := types.FormatText(s.storedTypes[i], stored[ordinal], time.UTC)
+			text := types.FormatText(s.storedTypes[i], value, time.UTC)
 			if row[i], err = types.ParseText(column.Type, text, time.UTC); err != nil && !s.isLossy && slices.Contains(s.target.ordinals, i) {
 				return nil, sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "a transaction has written table %q, and then changed the type of its column %q to one without that value",
 					s.target.FormatName(), column.Name).WithHint(copyAgainHint)

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** The record of a rewrite has the index at which it inserts a label. The feed follows each label's index through the commit, and sends its last name.
 - **Rejected:** Deriving the insertion from the two lists: `(a, b)` to `(x, n, b)` may have renamed `a` to either.
 - **Cost:** One optional field in that record. A commit of an earlier release lacks it, and is followed only up to its first rewrite.
-- **Test:** `TestCommitHasTheLastLabelsAndTheTypesOfItsWrites` in `internal/integration/changefeed`.
+- **Test:** `TestCommitFollowsItsChangesOfDefinitions` in `internal/integration/changefeed`.

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Changes before a conversion are sent under the definition from before the commit, whose types lacked the value.
 - **Fix:** They keep those names and filters, and get the types under which they were written.
 - **Cost:** None.
-- **Test:** `TestCommitHasTheLastLabelsAndTheTypesOfItsWrites` in `internal/integration/changefeed`.
+- **Test:** `TestCommitFollowsItsChangesOfDefinitions` in `internal/integration/changefeed`.

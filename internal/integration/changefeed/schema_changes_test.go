@@ -64,7 +64,7 @@ func TestCommitIsTheDifferenceOfEachTablesRows(t *testing.T) {
 	}
 }
 
-func TestCommitHasTheLastLabelsAndTheTypesOfItsWrites(t *testing.T) {
+func TestCommitFollowsItsChangesOfDefinitions(t *testing.T) {
 	const rename, add, key = "ALTER TYPE kind RENAME VALUE 'b' TO 'x'", "ALTER TYPE kind ADD VALUE 'n' BEFORE 'b'", ", PRIMARY KEY (day, id, kind)"
 	const convert = "ALTER TABLE events ALTER id TYPE numeric"
 	for name, test := range map[string]struct {
@@ -78,6 +78,11 @@ func TestCommitHasTheLastLabelsAndTheTypesOfItsWrites(t *testing.T) {
 		"drop and rename":              {key, "TRUNCATE low; DROP TABLE low; " + rename, []string{"Delete events old 1|1|x|NULL"}},
 		"widen, write and convert": {key, "ALTER TABLE events ALTER amount TYPE bigint; UPDATE events SET amount = 5000000000; " + convert,
 			[]string{"Update events 1|1|b|5000000000"}},
+		"default, delete and add": {"", "ALTER TABLE events ADD fee int DEFAULT 7; DELETE FROM events; " + add, []string{"Delete events old 1|1|b|0|7"}},
+		"default, delete and key": {"", "ALTER TABLE events ADD fee int DEFAULT 7; DELETE FROM events; ALTER TABLE events ADD PRIMARY KEY (day, id)",
+			[]string{"Delete events old 1|1|b|0|7"}},
+		"rename, write and convert": {key, "ALTER TABLE events RENAME TO entries; UPDATE entries SET amount = 1; ALTER TABLE entries ALTER id TYPE numeric",
+			[]string{"Update entries 1|1|b|1"}},
 		"append, write and convert": {key, "ALTER TYPE kind ADD VALUE 'c'; INSERT INTO events VALUES (2, 2, 'c', 0); " + convert, []string{"Insert events 2|2|c|0"}},
 	} {
 		t.Run(name, func(t *testing.T) {
