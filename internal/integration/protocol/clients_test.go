@@ -92,7 +92,7 @@ func TestPartitionsSurviveDumpsInBothDirections(t *testing.T) {
 			SELECT bool_and(indisvalid) FROM pg_index`)
 	}
 	sourceURL := startLoopbackCluster(t)
-	runPsql(sourceURL, "-c", `CREATE TABLE events (id bigint, at timestamptz, note text, PRIMARY KEY (id, at), UNIQUE (note, at)) PARTITION BY RANGE (at);
+	runPsql(sourceURL, "-c", `CREATE TABLE events (id bigserial, at timestamptz, note text, PRIMARY KEY (id, at), UNIQUE (note, at)) PARTITION BY RANGE (at);
 		CREATE INDEX events_note ON events (note);
 		CREATE TABLE early PARTITION OF events (note NOT NULL) FOR VALUES FROM (MINVALUE) TO ('2024-01-02 00:00+00');
 		CREATE TABLE rest PARTITION OF events DEFAULT;

@@ -30,6 +30,8 @@ type grouping struct {
 	// hasSets is set with ROLLUP, CUBE or GROUPING SETS. keyOutputs then holds the indexes of the outputs that they refer to.
 	hasSets    bool
 	keyOutputs []int
+	// groupedTables has those whose primary key has added columns to groupKeys.
+	groupedTables []QualifiedName
 	// callColumns holds the result column of each of calls.
 	calls       []plan.AggregateCall
 	callColumns []*expr.Expr
@@ -255,6 +257,7 @@ func (q *queryState) requireGrouped(column *expr.Expr) {
 		if entry.table != nil && !slices.ContainsFunc(getDeclaredKey(entry.table, entry.newIndexIDs), func(ordinal int) bool { return !q.isInEverySet(entry.columns[ordinal].value) }) {
 			q.groupingSets = crossSets(q.groupingSets, []groupingSet{{len(q.groupKeys)}})
 			q.groupKeys, q.keyColumns = append(q.groupKeys, column), append(q.keyColumns, column)
+			q.groupedTables = append(q.groupedTables, QualifiedName{entry.table.Schema, entry.table.Name})
 			return
 		}
 	}

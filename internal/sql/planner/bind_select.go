@@ -168,6 +168,7 @@ func (b *binder) bindSimpleSelect(s *scope, statement *pg.SelectStmt) selection 
 
 	if state.isGrouped {
 		result.node = b.builder.addFilter(b.builder.addGrouping(state, result.node), having)
+		b.names.recordGroupedTables(state.groupedTables)
 	}
 	for _, window := range state.windows {
 		result.node = b.builder.addNode(window.operator, window.columns, result.node)

@@ -34,10 +34,18 @@ type nameResolver struct {
 	qualifiesPublic bool
 	// namedRelations has the regclass literals of stored SQL, and namedTypes the user types that casts name.
 	namedRelations, namedTypes []QualifiedName
-	dependencies               []*Relation
-	accesses                   []Access
+	// groupedTables has those outside views whose primary key makes other columns a part of GROUP BY.
+	groupedTables []QualifiedName
+	dependencies  []*Relation
+	accesses      []Access
 	// expandingViews holds the views whose definitions are being bound, outermost first.
 	expandingViews []*Relation
+}
+
+func (nr *nameResolver) recordGroupedTables(names []QualifiedName) {
+	if len(nr.expandingViews) == 0 {
+		nr.groupedTables = append(nr.groupedTables, names...)
+	}
 }
 
 func (nr *nameResolver) recordAccess(relation *Relation, required privilege.Set) {
@@ -83,6 +91,8 @@ func (nr *nameResolver) resolveRelationLiteral(literal *expr.Expr) *expr.Expr {
 	text := expr.QuoteIdentifier(found.Schema) + "." + expr.QuoteIdentifier(found.Name)
 	if node := nr.literals[literal]; node.GetSval() != nil && nr.needsQualifier(written.Schema, found) {
 		nr.edits.Literals[node] = text
+	} else if node.GetSval() != nil && written.Schema == publicSchema && !nr.qualifiesPublic && must(nr.catalog.LookupRelation(catalogSchema, found.Name)) == nil {
+		nr.edits.Literals[node] = expr.QuoteIdentifier(found.Name) // A default has the same text after a dump.
 	}
 	return expr.NewConstant(types.NewString(text), literal.Type)
 }

@@ -47,3 +47,12 @@ func ListTypesInView(catalog Catalog, query string) ([]QualifiedName, error) {
 		return b.names.namedTypes
 	})
 }
+
+// ListGroupedTablesInView returns the tables without whose primary key the query of a view would be invalid.
+func ListGroupedTablesInView(catalog Catalog, query string) ([]QualifiedName, error) {
+	return runBinder(catalog, "", nil, func(b *binder) []QualifiedName {
+		b.names.isStored = true
+		b.bindStatement(must(parser.ParseQuery(query)))
+		return b.names.groupedTables
+	})
+}

@@ -136,7 +136,6 @@ func defineEmptyTables() []*Table {
 			proretset bool, provolatile char, pronargs int2, prorettype oid, proargtypes _oid, proallargtypes _oid, proargmodes _char,
 			proargnames _text, prosrc text, proacl _text`,
 		"pg_range":         `rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid`,
-		"pg_rewrite":       `oid oid, rulename name, ev_class oid, ev_type char, ev_enabled char, is_instead bool, ev_qual text, ev_action text`,
 		"pg_shdescription": `objoid oid, classoid oid, description text`,
 		"pg_statistic_ext": `oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int4, stxkeys _int2,
 			stxkind _char, stxexprs text`,
@@ -201,7 +200,7 @@ func countAttributes(described class) int {
 }
 
 func describeAttributes(state State, described class) (rows []row) {
-	for _, column := range described.columns {
+	for _, column := range listColumnsWithDomains(state, described) {
 		// The numbers have no gaps, on which pg_dump relies.
 		for number := len(rows) + 1; number < int(column.ID); number++ {
 			rows = append(rows, row{

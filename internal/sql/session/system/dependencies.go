@@ -17,13 +17,16 @@ const extensionOID = 11_002
 const (
 	normalDependency    = "n"
 	ownedDependency     = "a"
-	identityDependency  = "i"
+	internalDependency  = "i"
+	partitionDependency = "P"
 	extensionDependency = "e"
 )
 
 func defineDependencyTables() []*Table {
 	return []*Table{
 		defineTable(catalogSchema, "pg_depend", `classid oid, objid oid, objsubid int4=0, refclassid oid, refobjid oid, refobjsubid int4, deptype char`, listDependencies),
+		defineTable(catalogSchema, "pg_rewrite", `oid oid, rulename name=_RETURN, ev_class oid, ev_type char=1, ev_enabled char=O, is_instead bool=t, ev_qual text,
+			ev_action text`, listViewRules),
 		defineTable(catalogSchema, "pg_extension", `oid oid, extname name, extowner oid=10, extnamespace oid=11, extrelocatable bool=f, extversion text=1.0,
 			extconfig _oid, extcondition _text`, listFixedRows(row{"oid": extensionOID, "extname": clusterSchema})),
 	}
@@ -71,12 +74,17 @@ func (l *dependencyList) addNames(dependent objectAddress) func([]planner.Qualif
 
 func (l *dependencyList) addRelation(relation *catalog.Relation, all []*catalog.Relation) {
 	address := getAddress(relation)
+	l.add(address, objectAddress{catalogName: "pg_namespace", oid: getSchemaOID(l.state, relation.Schema)}, normalDependency)
 	l.addNames(address)(ddl.ListNamedTypes(l.state.Names(), relation))
+	var columns []schema.Column
 	if table := ddl.GetDefiningTable(relation); table != nil {
-		for _, column := range table.Columns {
-			if used := findUserType(l.state, getColumnTypeOID(l.state, column)); used != nil {
-				l.add(address, getAddress(used), normalDependency)
-			}
+		columns = table.Columns
+	} else if relation.View != nil {
+		columns = listColumnsWithDomains(l.state, describeRelation(l.state, relation)[0])
+	}
+	for _, column := range columns {
+		if used := findUserType(l.state, getColumnTypeOID(l.state, column)); used != nil {
+			l.add(address, getAddress(used), normalDependency)
 		}
 	}
 	switch {
@@ -84,22 +92,111 @@ func (l *dependencyList) addRelation(relation *catalog.Relation, all []*catalog.
 		owner, kind := l.state.Snapshot().LookupID(relation.Sequence.OwnerID), ownedDependency
 		ordinal := slices.IndexFunc(owner.Table.Columns, func(column schema.Column) bool { return column.ID == relation.Sequence.OwnerColumnID })
 		if owner.Table.Columns[ordinal].Identity != schema.IdentityNone {
-			kind = identityDependency
+			kind = internalDependency
 		}
 		l.add(address, objectAddress{"pg_class", getOID(owner), owner.Table.GetAttributeNumber(ordinal)}, kind)
 	case relation.View != nil:
-		l.addNames(address)(planner.ListRelationsInView(l.state.Names(), relation.View.Query))
-		for _, used := range all {
-			if used.HasColumns() && slices.Contains(relation.View.Dependencies, used.FormatName()) {
-				l.add(address, getAddress(used), normalDependency)
-			}
-		}
+		l.addView(relation, all)
 	case relation.Table != nil:
-		table := describeRelation(l.state, relation)[0]
-		for i, column := range slices.DeleteFunc(table.columns, func(column schema.Column) bool { return getVisibleDefault(column) == "" }) {
-			l.addNames(objectAddress{catalogName: "pg_attrdef", oid: getDefaultOID(table, i)})(planner.ListRelationsInDefault(l.state.Names(), column))
+		l.addTable(describeRelation(l.state, relation))
+	case relation.UserType != nil && relation.UserType.IsDomain:
+		table := relation.UserType.ToTable()
+		l.addNames(address)(planner.ListRelationsInDefault(l.state.Names(), table.Columns[0]))
+		l.addConstraints(address, class{oid: address.oid, table: table})
+	}
+}
+
+// listViewRules serves pg_rewrite. The rule of a view has the view's object ID.
+func listViewRules(state State) (rows []row, err error) {
+	for _, relation := range listVisibleRelations(state) {
+		if relation.View != nil {
+			rows = append(rows, row{"oid": getOID(relation), "ev_class": getOID(relation)})
 		}
 	}
+	return rows, nil
+}
+
+// addView gives the dependencies of the query to the view's rule. pg_dump can then create the view with its columns, and the query after a primary key.
+func (l *dependencyList) addView(view *catalog.Relation, all []*catalog.Relation) {
+	rule := objectAddress{catalogName: "pg_rewrite", oid: getOID(view)}
+	l.add(rule, getAddress(view), internalDependency)
+	l.addNames(rule)(planner.ListRelationsInView(l.state.Names(), view.View.Query))
+	for _, used := range all {
+		if used.HasColumns() && slices.Contains(view.View.Dependencies, used.FormatName()) {
+			l.add(rule, getAddress(used), normalDependency)
+		}
+	}
+	grouped, _ := planner.ListGroupedTablesInView(l.state.Names(), view.View.Query) // As in addNames.
+	for _, name := range grouped {
+		for _, index := range describeRelation(l.state, l.state.Snapshot().Lookup(name.Schema, name.Name))[1:] {
+			if index.index.Origin == schema.OriginPrimaryKey {
+				l.add(rule, getDeclaringAddress(index), normalDependency)
+			}
+		}
+	}
+}
+
+// getDeclaringAddress returns the constraint of an index, or else the index.
+func getDeclaringAddress(index class) objectAddress {
+	if index.index.Origin == schema.OriginPrimaryKey || index.index.Origin == schema.OriginUniqueConstraint {
+		return objectAddress{catalogName: "pg_constraint", oid: index.oid + 1}
+	}
+	return index.getAddress()
+}
+
+func (c *class) getAddress() objectAddress { return objectAddress{catalogName: "pg_class", oid: c.oid} }
+
+// addTable takes the result of describeRelation.
+func (l *dependencyList) addTable(classes []class) {
+	table, address := classes[0], classes[0].getAddress()
+	if parent, isPartition := findParent(l.state, table); isPartition {
+		l.add(address, parent.getAddress(), ownedDependency)
+	}
+	for i, column := range slices.DeleteFunc(slices.Clone(table.columns), func(column schema.Column) bool { return getVisibleDefault(column) == "" }) {
+		defaultAddress := objectAddress{catalogName: "pg_attrdef", oid: getDefaultOID(table, i)}
+		l.add(defaultAddress, objectAddress{address.catalogName, address.oid, column.ID}, ownedDependency)
+		l.addNames(defaultAddress)(planner.ListRelationsInDefault(l.state.Names(), column))
+	}
+	for _, index := range classes[1:] {
+		if declaring := getDeclaringAddress(index); declaring == index.getAddress() {
+			l.add(declaring, address, ownedDependency)
+		} else {
+			l.add(index.getAddress(), declaring, internalDependency)
+		}
+		if parent, isPartition := findParent(l.state, index); isPartition {
+			l.add(getDeclaringAddress(index), getDeclaringAddress(parent), partitionDependency)
+		}
+	}
+	l.addConstraints(address, table)
+}
+
+// addConstraints takes the address and the class of a table, or of the table form of a domain.
+func (l *dependencyList) addConstraints(owner objectAddress, table class) {
+	for _, described := range listConstraints(l.state, table) {
+		address := objectAddress{catalogName: "pg_constraint", oid: described.oid}
+		l.add(address, owner, ownedDependency)
+		if key := described.foreignKey; key != nil {
+			l.add(address, getAddress(key.Parent), normalDependency)
+			if index := findReferencedIndex(l.state, key); index.oid != 0 {
+				l.add(address, index.getAddress(), normalDependency)
+			}
+		} else if described.index == nil {
+			l.addNames(address)(planner.ListRelationsInCheck(l.state.Names(), table.table, schema.Check{Expression: described.argument}))
+		}
+	}
+}
+
+func (l *dependencyList) addPublication(published *catalog.Relation) {
+	address := objectAddress{catalogName: "pg_publication", oid: getOID(published)}
+	addMembers := func(catalogName string, rows []row, memberCatalogName, memberColumn string) {
+		for _, values := range rows {
+			entry := objectAddress{catalogName: catalogName, oid: values["oid"].(int64)}
+			l.add(entry, address, ownedDependency)
+			l.add(entry, objectAddress{catalogName: memberCatalogName, oid: values[memberColumn].(int64)}, ownedDependency)
+		}
+	}
+	addMembers("pg_publication_rel", describePublishedTables(l.state, published), "pg_class", "prrelid")
+	addMembers("pg_publication_namespace", describePublishedSchemas(l.state, published), "pg_namespace", "pnnspid")
 }
 
 func listDependencies(state State) ([]row, error) {
@@ -112,7 +209,9 @@ func listDependencies(state State) ([]row, error) {
 	}
 	all := state.Snapshot().ListObjects()
 	for _, relation := range all {
-		if state.SearchPath().CanSee(relation.Schema) && relation.Publication == nil {
+		if relation.Publication != nil {
+			list.addPublication(relation)
+		} else if state.SearchPath().CanSee(relation.Schema) && relation.Namespace == nil {
 			list.addRelation(relation, all)
 		}
 	}

@@ -39,6 +39,26 @@ func getColumnTypeOID(state State, column schema.Column) int64 {
 	return state.Snapshot().GetTypeOID(column.Type)
 }
 
+// listColumnsWithDomains plans the query of a view, which stores only the base types of its columns.
+func listColumnsWithDomains(state State, described class) []schema.Column {
+	if described.kind != "v" || described.relation == nil || len(state.Snapshot().ListUserTypes()) == 0 {
+		return described.columns
+	}
+	query, err := parser.ParseQuery(described.relation.View.Query)
+	if err != nil {
+		return described.columns
+	}
+	planned, err := planner.PlanStored(state.Names(), query)
+	if err != nil {
+		return described.columns // The query no longer binds.
+	}
+	columns := slices.Clone(described.columns)
+	for i := range min(len(columns), len(planned.Columns)) {
+		columns[i].Domain = planned.Columns[i].Domain
+	}
+	return columns
+}
+
 func getColumnTypmod(column schema.Column) int {
 	if column.Domain != nil {
 		return -1
