@@ -76,6 +76,9 @@ getElement("zoom-out").onclick = () => {
   zoomStack.pop();
   refreshPage();
 };
+getElement("full-texts").onclick = (event) => {
+  event.target.ariaPressed = !getElement("statements").classList.toggle("truncated");
+};
 getElement("pause").onclick = (event) => {
   isPaused = !isPaused;
   Object.assign(event.target, { ariaPressed: isPaused, textContent: isPaused ? "Resume" : "Pause" });

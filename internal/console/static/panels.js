@@ -77,8 +77,8 @@ export function renderStatements({ statements, statementTotal, statementCount })
 
 function describeLockOwner({ gateway, user, processId }) {
   if (gateway === "") return createSpan("warning", "none: ended or abandoned");
-  if (processId === 0) return createSpan("wrapped", `a commit of ${gateway}`);
-  return createSpan("wrapped", `${user} on ${gateway}, pid ${processId}`);
+  if (processId === 0) return `a commit of ${gateway}`;
+  return `${user} on ${gateway}, pid ${processId}`;
 }
 
 export function renderLocks({ locks }) {
@@ -86,7 +86,7 @@ export function renderLocks({ locks }) {
     ["Age", "number", (lock) => createSpan(lock.ageSeconds > oldLockSeconds ? "warning" : "", formatDuration(lock.ageSeconds))],
     ["First key", "flexible half", (lock) => describeInTable(lock.table, lock.key)],
     ["Locks", "number", (lock) => createElement("span", { title: `start_ts ${lock.startTs}` }, formatNumber(lock.lockCount))],
-    ["Holder", "flexible half", describeLockOwner],
+    ["Holder", "flexible half holder", describeLockOwner],
     ["Waiters", "number", (lock) => formatNumber(lock.waiterCount)],
   ]);
 }

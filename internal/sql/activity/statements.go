@@ -18,11 +18,11 @@ const (
 	// The statistics cover the current slot and the slotCount-1 before it: 50 to 60 s.
 	slotDuration = 10 * time.Second
 	slotCount    = 6
-	// maxStatementCount bounds the normalized texts with statistics of their own. Further ones share otherText.
+	// maxStatementCount bounds the normalized texts with statistics of their own. A full table merges those that rank low into otherText.
 	maxStatementCount = 1000
 	otherText         = "(other statements)"
 	unparsedText      = "(statements that could not be parsed)"
-	// maxSummarizedCount bounds the statements of one answer with the most total time, and the further ones with errors.
+	// maxSummarizedCount bounds the statements that each of rankingMeasures selects.
 	maxSummarizedCount = 100
 )
 
@@ -99,16 +99,73 @@ func (t *statementTable) findCounters(statement *Statement) *statementCounters {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	text := statement.NormalizedText
-	if t.byText[text] == nil && len(t.byText) >= maxStatementCount {
-		text = otherText
-	}
 	if t.byText[text] == nil {
+		if len(t.byText) >= maxStatementCount {
+			t.mergeUnrankedTexts()
+		}
 		t.byText[text] = &statementCounters{}
 	}
-	if text != otherText {
-		statement.counters.Store(t.byText[text])
-	}
+	statement.counters.Store(t.byText[text])
 	return t.byText[text]
+}
+
+// mergeUnrankedTexts moves the executions of most texts to otherText. It keeps the slowest text of each slot, which may
+// be the slowest of all once the earlier slots have expired.
+func (t *statementTable) mergeUnrankedTexts() {
+	_, unranked := rankStatements(t.byText)
+	if t.byText[otherText] == nil {
+		t.byText[otherText] = &statementCounters{}
+	}
+	var slowest [slotCount]struct {
+		text   string
+		bucket int
+	}
+	for text, counters := range t.byText {
+		for i := range slowest {
+			if bucket := counters.slots[i].findLastBucket(); text != otherText && bucket >= slowest[i].bucket {
+				slowest[i].text, slowest[i].bucket = text, bucket
+			}
+		}
+	}
+	keptTexts := map[string]bool{otherText: true}
+	for _, statement := range slowest {
+		keptTexts[statement.text] = true
+	}
+	for _, latency := range unranked {
+		if counters := t.byText[latency.Text]; !keptTexts[latency.Text] {
+			counters.isEvicted.Store(true)
+			delete(t.byText, latency.Text)
+			for i := range counters.slots {
+				t.byText[otherText].slots[i].addCounters(&counters.slots[i])
+			}
+		}
+	}
+}
+
+// findLastBucket returns the bucket of the longest execution, or -1.
+func (c *slotCounters) findLastBucket() int {
+	bucket := bucketCount - 1
+	for bucket >= 0 && c.buckets[bucket].Load() == 0 {
+		bucket--
+	}
+	return bucket
+}
+
+// addCounters requires the mutex of the table, since it holds the errorMutex of both slots.
+func (c *slotCounters) addCounters(other *slotCounters) {
+	c.totalNanoseconds.Add(other.totalNanoseconds.Load())
+	for bucket := range other.buckets {
+		if count := other.buckets[bucket].Load(); count > 0 {
+			c.buckets[bucket].Add(count)
+		}
+	}
+	other.errorMutex.Lock()
+	defer other.errorMutex.Unlock()
+	c.errorMutex.Lock()
+	defer c.errorMutex.Unlock()
+	for code, count := range other.errorCounts {
+		c.errorCounts = addCount(c.errorCounts, code, count)
+	}
 }
 
 // advanceSlot reuses the oldest slot, and evicts the texts that then have no execution left.
@@ -132,29 +189,68 @@ func (t *statementTable) advanceSlot() {
 	t.currentSlot.Store(next)
 }
 
-// summarize returns all executions, and the time that they cover. The statements beyond maxSummarizedCount share otherText.
+// summarize returns all executions, and the time that they cover. The statements that rankStatements does not select share otherText.
 func (t *statementTable) summarize() (latencies []*protocol.StatementLatency, windowSeconds float64) {
 	t.mutex.Lock()
 	byText, windowStart := maps.Clone(t.byText), t.slotStarts[(t.currentSlot.Load()+1)%slotCount]
 	t.mutex.Unlock()
-	for text, counters := range byText {
-		latencies = append(latencies, counters.summarize(text))
-	}
-	slices.SortFunc(latencies, func(a, b *protocol.StatementLatency) int { return cmp.Compare(b.TotalSeconds, a.TotalSeconds) })
-	var listed []*protocol.StatementLatency
+	listed, unranked := rankStatements(byText)
 	others := &protocol.StatementLatency{Text: otherText}
-	for _, latency := range latencies {
-		hasRoom := len(listed) < maxSummarizedCount || (len(latency.ErrorCounts) > 0 && len(listed) < 2*maxSummarizedCount)
-		if hasRoom && latency.Text != otherText {
-			listed = append(listed, latency)
-		} else {
-			AddLatency(others, latency)
-		}
+	for _, latency := range unranked {
+		AddLatency(others, latency)
 	}
 	if len(others.BucketCounts) > 0 {
 		listed = append(listed, others)
 	}
 	return listed, time.Since(windowStart).Seconds()
+}
+
+// rankingMeasures has the orders in which the console lists statements: total time, executions, p99 and errors.
+var rankingMeasures = []func(*protocol.StatementLatency) float64{
+	(*protocol.StatementLatency).GetTotalSeconds,
+	func(latency *protocol.StatementLatency) float64 {
+		return float64(Histogram(latency.BucketCounts).Count())
+	},
+	func(latency *protocol.StatementLatency) float64 {
+		return Histogram(latency.BucketCounts).FindQuantile(0.99).Seconds()
+	},
+	func(latency *protocol.StatementLatency) (errorCount float64) {
+		for _, count := range latency.ErrorCounts {
+			errorCount += float64(count)
+		}
+		return errorCount
+	},
+}
+
+// rankStatements selects the first maxSummarizedCount statements by each of rankingMeasures, except otherText.
+// Both results are in descending order of total time, which also breaks ties.
+func rankStatements(byText map[string]*statementCounters) (selected, unranked []*protocol.StatementLatency) {
+	latencies := make([]*protocol.StatementLatency, 0, len(byText))
+	for text, counters := range byText {
+		latencies = append(latencies, counters.summarize(text))
+	}
+	slices.SortFunc(latencies, func(a, b *protocol.StatementLatency) int { return cmp.Compare(b.TotalSeconds, a.TotalSeconds) })
+	isSelected, values := make([]bool, len(latencies)), make([]float64, len(latencies))
+	for _, measure := range rankingMeasures {
+		var indexes []int
+		for i, latency := range latencies {
+			if values[i] = measure(latency); values[i] > 0 && latency.Text != otherText {
+				indexes = append(indexes, i)
+			}
+		}
+		slices.SortFunc(indexes, func(a, b int) int { return cmp.Or(cmp.Compare(values[b], values[a]), cmp.Compare(a, b)) })
+		for _, i := range indexes[:min(len(indexes), maxSummarizedCount)] {
+			isSelected[i] = true
+		}
+	}
+	for i, latency := range latencies {
+		if isSelected[i] {
+			selected = append(selected, latency)
+		} else {
+			unranked = append(unranked, latency)
+		}
+	}
+	return selected, unranked
 }
 
 // AddLatency adds the executions of latency to sum.

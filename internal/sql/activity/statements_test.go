@@ -61,6 +61,66 @@ func TestSummaryCountsErrorsBeyondItsLimit(t *testing.T) {
 	require.EqualValues(t, 3*maxSummarizedCount, errorCount)
 }
 
+func TestSummaryHasTheSlowestAndTheMostFrequentStatement(t *testing.T) {
+	for _, textCount := range []int{2 * maxSummarizedCount, 5 * maxStatementCount} {
+		tracker, executionCount := NewTracker(Config{}), 0
+		record := func(text string, count int, duration time.Duration) {
+			for range count {
+				tracker.RecordExecution(Key{}, "", NewStatement(text), duration, "", noScans{})
+			}
+			executionCount += count
+		}
+		for i := range 2 * textCount {
+			if record(fmt.Sprint("SELECT column", i), 4, 100*time.Millisecond); i == textCount {
+				record("SELECT slowest", 1, 200*time.Millisecond)
+				record("SELECT frequent", 10, time.Millisecond)
+			}
+		}
+		counts := countExecutions(tracker)
+		require.Equal(t, 1, counts["SELECT slowest"])
+		require.Equal(t, 10, counts["SELECT frequent"])
+		for _, count := range counts {
+			executionCount -= count
+		}
+		require.Zero(t, executionCount)
+		require.LessOrEqual(t, len(tracker.statements.byText), maxStatementCount)
+	}
+}
+
+func TestSummaryHasTheSlowestStatementAfterSlowerOnesExpire(t *testing.T) {
+	tracker := NewTracker(Config{})
+	recordTexts := func(prefix string, textCount int, duration time.Duration) {
+		for i := range textCount {
+			tracker.RecordExecution(Key{}, "", NewStatement(fmt.Sprint(prefix, i)), duration, "", noScans{})
+		}
+	}
+	recordTexts("SELECT expired", 2*maxSummarizedCount, time.Minute)
+	tracker.statements.advanceSlot()
+	recordTexts("SELECT slowest", 1, time.Second)
+	recordTexts("SELECT column", 2*maxStatementCount, time.Millisecond)
+	for range slotCount - 1 {
+		tracker.statements.advanceSlot()
+	}
+	require.Equal(t, 1, countExecutions(tracker)["SELECT slowest0"])
+}
+
+// countExecutions returns the execution count of each text of the summary.
+func countExecutions(tracker *Tracker) map[string]int {
+	latencies, _ := tracker.statements.summarize()
+	counts := map[string]int{}
+	for _, latency := range latencies {
+		counts[latency.Text] = int(Histogram(latency.BucketCounts).Count())
+	}
+	return counts
+}
+
+func BenchmarkRecordNewText(b *testing.B) {
+	tracker := NewTracker(Config{})
+	for i := 0; b.Loop(); i++ {
+		tracker.RecordExecution(Key{}, "", NewStatement(fmt.Sprint("SELECT column", i)), time.Millisecond, "", noScans{})
+	}
+}
+
 func TestSlowLogIsRateLimited(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var output strings.Builder

@@ -29,7 +29,10 @@ func Normalize(text string) string {
 		hasEscapes = (hasEscapes && text[0] == '\'') || (prefixLength == 1 && text[0]|0x20 == 'e')
 		length, isLiteral := measureToken(text[prefixLength:], hasEscapes)
 		if isLiteral {
-			output = appendOnce(bytes.TrimSuffix(output, []byte("-")), "?")
+			if isDigit(text[0]) || text[0] == '.' {
+				output = trimSign(output)
+			}
+			output = appendOnce(output, "?")
 		} else if output = append(output, text[:length]...); bytes.HasSuffix(output, []byte("(?)")) {
 			output = appendOnce(output[:len(output)-len("(?)")], "(?)")
 		}
@@ -44,6 +47,18 @@ func Truncate(text string, maxBytes int) string {
 		return text
 	}
 	return strings.ToValidUTF8(text[:maxBytes], "") + "…"
+}
+
+// trimSign removes a minus sign from the end of output, unless it may be a subtraction.
+func trimSign(output []byte) []byte {
+	unsigned, hasMinus := bytes.CutSuffix(output, []byte("-"))
+	operand := bytes.TrimSuffix(unsigned, []byte(" "))
+	if !hasMinus || len(operand) == 0 {
+		return unsigned
+	} else if last := operand[len(operand)-1]; isWordPart(last) || strings.IndexByte(`)]"?$`, last) >= 0 {
+		return output
+	}
+	return unsigned
 }
 
 // appendOnce appends item, unless output ends with the same item and a comma, which it then removes.

@@ -17,6 +17,7 @@ func TestNormalize(t *testing.T) {
 		"INSERT INTO t VALUES (1, 'a'), (-2,'b'),(3, x'ff')":                  "INSERT INTO t VALUES (?)",
 		"SELECT $tag$ a $$ b $tag$ || U&'c' || a$b$ FROM t":                   "SELECT ? || ? || a$b$ FROM t",
 		"SELECT E'a\\'b' -- c\n 'd\\'e', date'f\\' /* g /* h */ i */":         "SELECT ? ?, date?",
+		`UPDATE t SET n=n-5, a=(a) -.5, b="b"-1-2, c=$1-3, d=-4, j=j#-'{a}'`:  `UPDATE t SET n=n-?, a=(a) -?, b="b"-?-?, c=$1-?, d=?, j=j#-?`,
 		"-- ping": "",
 	} {
 		require.Equal(t, expected, Normalize(text), text)
