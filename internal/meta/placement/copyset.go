@@ -23,6 +23,8 @@ type copyset struct {
 	replicaCounts map[keys.TableID]int
 	// receiver is the triple to which this one has last shed regions, or nil.
 	receiver *copyset
+	// substitute is the store that takes the replicas of a lost member while most triples lack one, or nil.
+	substitute *store
 }
 
 // addReplicas does nothing on a nil copyset.
@@ -72,7 +74,7 @@ func (s *Scheduler) joinCopyset(member *store) {
 		s.copysets[member.Copyset] = &copyset{replicaCounts: map[keys.TableID]int{}}
 	}
 	member.copyset = s.copysets[member.Copyset]
-	member.copyset.stores = append(member.copyset.stores, member)
+	member.copyset.stores, member.copyset.substitute = append(member.copyset.stores, member), nil
 	for table, regions := range member.loads[replicaLoad].byTable {
 		member.copyset.addReplicas(table, len(regions))
 	}

@@ -55,6 +55,9 @@ type machine struct {
 	hasShed         bool
 	sheddingHoldEnd time.Time
 	pace            movePace
+	repairBudget    repairBudget
+	// urgentRepairCount is the number of waiting operators with an urgentRepairLimit here.
+	urgentRepairCount int
 	// isDedicated is set until dedicationEnd. The machine then gets no further replicas.
 	isDedicated   bool
 	dedicationEnd time.Time

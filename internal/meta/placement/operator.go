@@ -37,6 +37,10 @@ const (
 	reliefLimit
 	// handOverLimit is the only limit of a PurposeHandOver, at the region's leader. Transfers that run together share their packets and syncs.
 	handOverLimit
+	// repairLimit is for each live store of a PurposeRepair. It is no count, but the repairBudget of the store's machine.
+	// urgentRepairLimit replaces it if the region lacks a replica. Those repairs precede the others.
+	repairLimit
+	urgentRepairLimit
 	limitKindCount
 )
 
@@ -51,7 +55,9 @@ type limit struct {
 	kind  limitKind
 }
 
-func (l limit) isReached() bool { return l.store.operatorCounts[l.kind] >= l.getMaxCount() }
+func (l limit) isReached() bool {
+	return l.lacksRepairBudget() || l.store.operatorCounts[l.kind] >= l.getMaxCount()
+}
 
 // Purpose tells why an operator runs.
 type Purpose string
@@ -131,6 +137,7 @@ func newOperatorWithSender(purpose Purpose, chosenSender *store, targets ...Targ
 			operator.limits = append(operator.limits, limit{store: sender, kind: kind})
 		}
 		operator.addSaturationLimits(target)
+		operator.addRepairLimits(target)
 	}
 	return operator
 }
@@ -195,6 +202,7 @@ func (s *Scheduler) countOperator(operator *Operator, change int) {
 // reserve marks the operator as running.
 func (s *Scheduler) reserve(operator *Operator) *Operator {
 	s.countOperator(operator, 1)
+	operator.chargeRepairBudgets()
 	for _, target := range operator.Targets {
 		target.region.operator = operator
 		s.reserveDiskSpace(operator, target)
@@ -210,32 +218,6 @@ func (s *Scheduler) tryStart(operator *Operator) (isStarted bool) {
 		s.started = append(s.started, s.reserve(operator))
 	}
 	return !isLimited
-}
-
-// startOrWait starts the operator, or has its first region checked again once it could start.
-func (s *Scheduler) startOrWait(operator *Operator) {
-	limit, isLimited := operator.findReachedLimit()
-	if !isLimited {
-		s.started = append(s.started, s.reserve(operator))
-	} else if region := operator.Targets[0].region; !region.isWaiting {
-		region.isWaiting = true
-		s.waiting[limit] = append(s.waiting[limit], region)
-	}
-}
-
-func (s *Scheduler) checkWaitingRegions(now time.Time) {
-	for limit := range s.waiting {
-		for len(s.waiting[limit]) > 0 && !limit.isReached() && s.runningCount < maxRunningCount {
-			region := s.waiting[limit][0]
-			s.waiting[limit] = s.waiting[limit][1:]
-			if region.isWaiting = false; s.isCurrent(region) {
-				s.checkRegion(region, now)
-			}
-		}
-		if len(s.waiting[limit]) == 0 {
-			delete(s.waiting, limit)
-		}
-	}
 }
 
 // Finish ends an operator. The routing table must show its result already.

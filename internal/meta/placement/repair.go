@@ -41,6 +41,8 @@ func (l limit) getMaxCount() int {
 			return math.MaxInt32
 		}
 		return count
+	case repairLimit, urgentRepairLimit:
+		return math.MaxInt32
 	default:
 		return count
 	}

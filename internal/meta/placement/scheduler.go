@@ -47,8 +47,8 @@ type region struct {
 	operator *Operator
 	// checkTime is the region's key in Scheduler.checks, or zero.
 	checkTime time.Time
-	// isWaiting tells whether the region is in Scheduler.waiting.
-	isWaiting bool
+	// wait is nil unless the region is in Scheduler.waiting.
+	wait *regionWait
 	// spanChangeTime is when the key range last changed, and spanEpoch the epoch that it had then.
 	spanChangeTime time.Time
 	spanEpoch      protocol.Epoch
@@ -199,6 +199,7 @@ func (s *Scheduler) Schedule(now time.Time) []*Operator {
 	}
 	s.startEndMoves(now)
 	s.expireZoneOutages(now)
+	s.refillRepairBudgets(now)
 	s.checkWaitingRegions(now)
 	for range maxCheckCount {
 		next, ok := s.checks.Min()

@@ -215,20 +215,6 @@ func (s *Scheduler) listNeighborStores(home *copyset) (stores []*store) {
 	return stores
 }
 
-// listReceiverStores returns the stores that take the replicas which cannot stay in home. Many receivers speed up the repair of
-// one triple. If most triples lack a member, as after the loss of a zone, all are busy anyway, and each further receiver is only
-// a further peer. Each triple then sends to one other, which is on other machines.
-func (s *Scheduler) listReceiverStores(home *copyset) []*store {
-	neighbors := s.listNeighborStores(home)
-	incompleteCount := countStores(neighbors, func(neighbor *store) bool { return len(neighbor.copyset.stores) < ReplicaCount })
-	if 2*incompleteCount <= len(neighbors) {
-		return neighbors
-	}
-	ids := s.copysetRing
-	index, _ := slices.BinarySearch(ids, home.stores[0].Copyset)
-	return s.copysets[ids[(index+maxSharedTripleCount)%len(ids)]].stores
-}
-
 // selectNeighborTriple returns the stores of the lightest neighbor that can take a healthy region whole, or nil.
 func (s *Scheduler) selectNeighborTriple(region *region) []*store {
 	home := findHomeCopyset(region.stores)

@@ -172,9 +172,81 @@ func TestRepairOfALostZoneKeepsPeersBoundedAndStoresEven(t *testing.T) {
 	m.settle()
 	require.Zero(t, countReplicas(zone))
 	peerCount, _ := m.countPeers()
-	require.LessOrEqual(t, peerCount, 5, "the partner, and both stores of two other triples")
-	const meanReplicaCount = ReplicaCount * outageRegionCount / (2 * outageMachineCount)
+	require.LessOrEqual(t, peerCount, 4, "the partner, the substitute, and both stores of one other triple")
+	const meanReplicaCount = ReplicaCount * outageRegionCount / (2 * outageMachineCount / 3)
+	machineCounts := map[*machine]int{}
 	for _, member := range m.listEligibleStores() {
-		require.InDelta(t, meanReplicaCount, member.countRegions(replicaLoad, allTables), meanReplicaCount/3)
+		machineCounts[member.machine] += member.countRegions(replicaLoad, allTables)
 	}
+	for _, count := range machineCounts {
+		require.InDelta(t, meanReplicaCount, count, meanReplicaCount/4)
+	}
+}
+
+// recordBusyShares sends a heartbeat from each live store.
+func (m *model) recordBusyShares(getBusyShare func(*store) float64) {
+	for _, member := range m.listEligibleStores() {
+		m.RecordHeartbeat(member.ID, getBusyShare(member), m.now)
+	}
+}
+
+// runForOneMinute returns the operators that have run, each of which takes 50 ms.
+func (m *model) runForOneMinute(getBusyShare func(*store) float64) (executed []*Operator) {
+	for range 1200 {
+		m.now = m.now.Add(50 * time.Millisecond)
+		m.recordBusyShares(getBusyShare)
+		for _, operator := range m.Schedule(m.now) {
+			executed = append(executed, operator)
+			m.execute(operator)
+		}
+	}
+	return executed
+}
+
+func TestRepairOfALostZoneGivesNoReplicasToTheBusiestMachines(t *testing.T) {
+	m := newOutageModel(t)
+	zone := m.listZone()
+	m.loseStores(zone)
+	busyStores := m.selectStoresIf(func(member *store) bool { return member.Machine == "1" || member.Machine == "5" })
+	expectedCount := countReplicas(busyStores)
+	m.now = m.now.Add(zoneRepairDelay)
+	m.runForOneMinute(func(member *store) float64 {
+		if slices.Contains(busyStores, member) {
+			return 0.65
+		}
+		return 0.4
+	})
+	require.Zero(t, countReplicas(zone))
+	require.Equal(t, expectedCount, countReplicas(busyStores))
+}
+
+func TestRepairsTakeOnlyIdleTime(t *testing.T) {
+	// Each machine has about 90 regions to repair, and receives 45.
+	for busyShare, expectedCounts := range map[float64][2]int{0.3: {outageRegionCount, outageRegionCount}, 0.71: {300, 550}, 1: {150, 280}} {
+		m := newOutageModel(t)
+		m.loseStores(m.listZone())
+		m.now = m.now.Add(zoneRepairDelay)
+		repairs := slices.DeleteFunc(m.runForOneMinute(func(*store) float64 { return busyShare }), func(operator *Operator) bool { return operator.Purpose != PurposeRepair })
+		require.GreaterOrEqual(t, len(repairs), expectedCounts[0], "busy share %g", busyShare)
+		require.LessOrEqual(t, len(repairs), expectedCounts[1], "busy share %g", busyShare)
+	}
+}
+
+func TestRegionsThatLackAReplicaAreRepairedBeforeADecommissionGoesOn(t *testing.T) {
+	m := newOutageModel(t)
+	getBusyShare := func(*store) float64 { return 1 }
+	m.recordBusyShares(getBusyShare)
+	lost := m.regions[1].stores[0]
+	// The stores of the same machine, so all repairs spend the budgets of the same two partners.
+	leaving := m.selectStoresIf(func(member *store) bool { return member.machine == lost.machine && member != lost })
+	for _, member := range leaving {
+		m.setState(member.ID, StoreDecommissioning)
+	}
+	for _, operator := range m.Schedule(m.now) {
+		m.execute(operator)
+	}
+	m.setState(lost.ID, StoreDown)
+	m.runForOneMinute(getBusyShare)
+	require.Zero(t, countReplicas([]*store{lost}))
+	require.NotZero(t, countReplicas(leaving))
 }

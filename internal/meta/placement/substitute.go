@@ -1,0 +1,58 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Most of what a busy triple costs a store is fixed: a packet and a sync for each tick, however few regions it has there. Many receivers
+// speed up the repair of one triple. If most triples lack a member, as after the loss of a zone, all stores are busy anyway, and each further
+// receiver would only add that cost for good. So each triple then gets one substitute, on the machine with the most idle time.
+
+// substituteCores is about what it costs to follow a busy triple.
+const substituteCores = 0.1
+
+// listReceiverStores returns the stores that take the replicas which cannot stay in home.
+func (s *Scheduler) listReceiverStores(home *copyset) []*store {
+	neighbors := s.listNeighborStores(home)
+	incompleteCount := countStores(neighbors, func(neighbor *store) bool { return len(neighbor.copyset.stores) < ReplicaCount })
+	if 2*incompleteCount <= len(neighbors) || len(home.stores) >= ReplicaCount {
+		return neighbors
+	}
+	if home.substitute == nil || home.substitute.copyset == nil || !home.substitute.acceptsReplicas() {
+		home.substitute = s.selectSubstitute(home)
+	}
+	if home.substitute == nil {
+		return nil
+	}
+	return []*store{home.substitute}
+}
+
+// selectSubstitute prefers the stores that are no substitute yet, so that none gets more than twice its replicas. The result may be nil.
+func (s *Scheduler) selectSubstitute(home *copyset) *store {
+	storeCounts, machineCounts := map[*store]int{}, map[*machine]int{}
+	for _, triple := range s.copysets {
+		if triple.substitute != nil {
+			storeCounts[triple.substitute]++
+			machineCounts[triple.substitute.machine]++
+		}
+	}
+	predictBusyShare := func(candidate *store) float64 {
+		return candidate.machine.getPeakBusyShare() + substituteCores*float64(machineCounts[candidate.machine]+1)/float64(candidate.machine.capacity)
+	}
+	candidates := s.selectStoresIf(func(candidate *store) bool {
+		return candidate.copyset != nil && candidate.copyset != home && candidate.acceptsReplicas()
+	})
+	if len(candidates) == 0 {
+		return nil
+	}
+	return slices.MinFunc(candidates, func(a, b *store) int {
+		return cmp.Or(
+			cmp.Compare(countConflicts(a, home.stores), countConflicts(b, home.stores)),
+			cmp.Compare(storeCounts[a], storeCounts[b]),
+			cmp.Compare(predictBusyShare(a), predictBusyShare(b)),
+			compareLoads(a, b, replicaLoad, allTables),
+			cmp.Compare(a.ID, b.ID),
+		)
+	})
+}
