@@ -51,10 +51,11 @@ type recentTimestamp struct {
 }
 
 type timestampBatcher struct {
-	hasPending       chan struct{}
-	catalogWatermark atomic.Uint64
-	abandonmentLog   atomic.Pointer[protocol.AbandonmentLog]
-	gatewayCount     atomic.Uint32
+	hasPending chan struct{}
+	// watermarkPeriod is nil before the first response.
+	watermarkPeriod atomic.Pointer[WatermarkPeriod]
+	abandonmentLog  atomic.Pointer[protocol.AbandonmentLog]
+	gatewayCount    atomic.Uint32
 	// highest is at least each timestamp that a caller has received.
 	highest atomic.Uint64
 	// clock is nil before the first response.
@@ -152,7 +153,7 @@ func (c *Client) RaiseCatalogWatermark(ctx context.Context, timestamp protocol.T
 // CatalogWatermark returns a value that is at least every watermark whose raise completed before
 // the oracle allocated any timestamp that this client has returned.
 func (c *Client) CatalogWatermark() protocol.Timestamp {
-	return protocol.Timestamp(c.timestamps.catalogWatermark.Load())
+	return c.GetWatermarkPeriod().Watermark
 }
 
 func (b *timestampBatcher) joinPendingBatch(count uint32, isUrgent bool) PendingTimestamp {
@@ -237,7 +238,7 @@ func (b *timestampBatcher) endRequest(response *protocol.GetTimestampsResponse, 
 	defer b.mutex.Unlock()
 	if response != nil {
 		b.clock.Store(cmp.Or(b.clock.Load(), &clockState{}).addResponse(response, requestTime, time.Now()))
-		b.catalogWatermark.Store(max(b.catalogWatermark.Load(), response.CatalogWatermark))
+		b.recordWatermark(response, requestTime)
 		b.highest.Store(max(b.highest.Load(), response.FirstTimestamp+uint64(count)-1))
 	}
 	b.requestCount--

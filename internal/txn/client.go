@@ -78,11 +78,11 @@ func (c *Client) Begin(ctx context.Context) (*Transaction, error) {
 	return c.beginWritable(startTS, time.Now())
 }
 
-// BeginProvisional starts a transaction without a round trip, or returns nil if it cannot. Its snapshot
+// BeginProvisional starts a transaction without a round trip, at minTS or later, or returns nil if it cannot. Its snapshot
 // may lack the latest writes, so the caller must discard it once HasRead is true.
-func (c *Client) BeginProvisional() *Transaction {
+func (c *Client) BeginProvisional(minTS protocol.Timestamp) *Transaction {
 	startTS, requestTime, ok := c.meta.TakeSpareTimestamp()
-	if !ok {
+	if !ok || startTS < minTS {
 		return nil
 	}
 	transaction, _ := c.beginWritable(startTS, requestTime) // nil if startTS is below the safe point.

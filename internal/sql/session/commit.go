@@ -74,8 +74,7 @@ func (s *Session) commitWrites(ctx context.Context) error {
 	}
 	s.lastCommitTS = cmp.Or(commitTS, s.lastCommitTS)
 	if t.isProvisional {
-		// The transaction is equivalent to one that started just before its commit.
-		s.lastReadTS = commitTS - 1
+		s.lastReadTS = s.getEquivalentReadTS(commitTS)
 	}
 	return nil
 }
@@ -98,7 +97,7 @@ func (s *Session) commitRows(ctx context.Context) (protocol.Timestamp, error) {
 	t.buffer.Transaction.TableLockTS = 0
 	// The check may run on another goroutine, also after a canceled Commit has returned.
 	snapshot, used, isProvisional, clock := t.snapshot, tablelock.UsedTables{Written: t.writtenTables, Reads: t.tableReads, Partitions: t.partitionReads}, t.isProvisional, t.clock
-	advisoryLocks := s.advisoryLocks
+	advisoryLocks, freshness := s.advisoryLocks, t.freshness
 	if err := s.waitForUsedTables(ctx); err != nil {
 		return 0, err
 	}
@@ -114,7 +113,12 @@ func (s *Session) commitRows(ctx context.Context) (protocol.Timestamp, error) {
 		if err := s.engine.config.TableLocks.CheckCommit(ctx, used, oracleCommitTS); err != nil || !isProvisional {
 			return err
 		}
-		return cmp.Or(definitions.CheckUnchanged(ctx, snapshot, oracleCommitTS), clock.checkEstimate(s.engine.config.Meta, oracleCommitTS))
+		if freshness.FindConfirmingTS() == 0 {
+			if err := definitions.CheckUnchanged(ctx, snapshot, oracleCommitTS); err != nil {
+				return err
+			}
+		}
+		return clock.checkEstimate(s.engine.config.Meta, oracleCommitTS)
 	})
 }
 

@@ -60,6 +60,8 @@ type attempt struct {
 	restartCatalog *catalog.Snapshot
 	// isProvisional is set while the snapshot may be slightly stale. See provisional.go.
 	isProvisional bool
+	// freshness is that of snapshot, if isProvisional.
+	freshness catalog.Freshness
 	// writtenTables must have the same definitions when the transaction commits.
 	writtenTables []*catalog.Relation
 	// unwrittenCopies has the tables whose key prefixes nothing but their rewrites has written.
@@ -197,8 +199,7 @@ func (x *execution) openTransaction() (*txn.Transaction, error) {
 		x.session.spare = nil
 		return opened, nil
 	case x.isWriteOnlyPipeline():
-		if opened := cluster.Transactions.BeginProvisional(); opened != nil {
-			x.session.transaction.isProvisional = true
+		if opened := x.beginProvisional(); opened != nil {
 			return opened, nil
 		}
 	}
