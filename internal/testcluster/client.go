@@ -27,8 +27,10 @@ type Client struct {
 }
 
 // NewClient returns a client on the named host of the network. The test's cleanup closes it.
-func (c *Cluster) NewClient(host string) *Client {
-	client := &Client{Transport: transport.NewClient(c.Network.Host(host))}
+func (c *Cluster) NewClient(host string) *Client { return c.newClient(host, c.Network.Host(host)) }
+
+func (c *Cluster) newClient(host string, network transport.Network) *Client {
+	client := &Client{Transport: transport.NewClient(network)}
 	client.Meta = metaclient.New(client.Transport, c.metaAddresses)
 	client.Router = routing.NewRouter(client.Meta, client.Transport)
 	client.Router.StartWatch()

@@ -33,6 +33,7 @@ type Client struct {
 	router             *routing.Router
 	commits            *commit.Coordinator
 	batches            *batch.Queue
+	lanes              laneSet
 	keyWaits           singleflight.Group
 	unavailableRegions unavailableRegionSet
 	rowLocks           rowLockRegistry
@@ -48,7 +49,7 @@ type Client struct {
 func NewClient(meta *metaclient.Client, router *routing.Router, logger *slog.Logger, registerer prometheus.Registerer) *Client {
 	commits := commit.NewCoordinator(meta, router, logger, registerer)
 	return &Client{
-		Outcomes: commits.Outcomes, meta: meta, router: router, commits: commits, batches: batch.NewQueue(commits),
+		Outcomes: commits.Outcomes, meta: meta, router: router, commits: commits, batches: batch.NewQueue(commits), lanes: newLaneSet(router),
 		lockCalls: callqueue.NewLockSender(commits.Context(), router), readCalls: callqueue.NewReadSender(commits.Context(), router), ctx: commits.Context(),
 	}
 }

@@ -83,7 +83,8 @@ func (t *Transaction) setReadTimestamps(mutations []mvcc.Mutation) {
 // commitWriteOnly commits a transaction that has only inserts, increments and writes with their own ReadTS. Its
 // start_ts means nothing to its client, so it is retried after a conflict with a lock.
 func (t *Transaction) commitWriteOnly(ctx context.Context, mutations []mvcc.Mutation, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
-	deadline, delay := time.Now().Add(timeouts.ConflictRetryTimeout), time.Duration(0)
+	deadline, delay := time.Now().Add(timeouts.ConflictRetryTimeout-t.excusedDuration), time.Duration(0)
+	hasTimedOut := func() bool { return time.Since(deadline) > t.excusedDuration }
 	backOff := func() error {
 		delay = conflictBackoff.GetNextDelay(delay)
 		timeutil.Sleep(ctx, rand.N(delay))
@@ -94,10 +95,10 @@ func (t *Transaction) commitWriteOnly(ctx context.Context, mutations []mvcc.Muta
 		if isAlone {
 			runCommit = t.commitAlone
 		}
-		startTime := time.Now()
+		startTime, excusedDuration := time.Now(), t.excusedDuration
 		commitTS, err := t.repeatUntilAnswered(ctx, runCommit, mutations, beforeCommit)
 		if !isAlone {
-			deadline = deadline.Add(time.Since(startTime)) // A batch waits for no lock, but may wait for an unavailable region.
+			t.excusedDuration = excusedDuration + time.Since(startTime) // A batch waits for no lock, but may wait for an unavailable region.
 		}
 		failure, isFailure := errors.AsType[*commit.KeyFailure](err)
 		switch {
@@ -111,12 +112,12 @@ func (t *Transaction) commitWriteOnly(ctx context.Context, mutations []mvcc.Muta
 			err = nil
 		case isFailure && failure.Status == mvcc.StatusContended:
 			mayRerun := t.FailsOnRowLock || mvcc.HasGuard(mutations[commit.SearchMutations(mutations, failure.Key)].Value)
-			if contendedCount++; mayRerun && contendedCount > maxContendedCount || time.Now().After(deadline) {
+			if contendedCount++; mayRerun && contendedCount > maxContendedCount || hasTimedOut() {
 				// A rerun reserves the row, so later increments cannot starve it.
 				return 0, t.convertFailure(&commit.KeyFailure{Key: failure.Key, Status: mvcc.StatusLocked})
 			}
 			err = t.client.waitForKey(ctx, failure.Key, &mvcc.Mutation{Kind: mvcc.KindPut})
-		case !isFailure || !failure.IsConflict() || time.Now().After(deadline),
+		case !isFailure || !failure.IsConflict() || hasTimedOut(),
 			failure.Status == mvcc.StatusWriteConflict && mutations[commit.SearchMutations(mutations, failure.Key)].ReadTS != 0:
 			return commitTS, t.convertFailure(err)
 		case failure.Status == mvcc.StatusLocked && !isAlone:

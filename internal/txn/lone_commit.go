@@ -15,6 +15,7 @@ import (
 	"tessel/internal/syncutil"
 	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
+	"tessel/internal/txn/batch"
 	"tessel/internal/txn/command"
 	"tessel/internal/txn/commit"
 )
@@ -38,16 +39,23 @@ type loneCommit struct {
 	waitPermit syncutil.Semaphore
 	// stallTimes maps the protocol.RegionID of each region that has not accepted its prewrite to the time.Time of its first failure.
 	stallTimes sync.Map
+	// firstCredits is nil, or has the credits for the first chunk.
+	firstCredits *batch.Credits
 }
 
 // commitAlone is an attemptFunc.
 func (t *Transaction) commitAlone(ctx context.Context, mutations []mvcc.Mutation, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
+	c := &loneCommit{transaction: t, mutations: mutations, chunks: cutChunks(mutations)}
+	var err error
+	if c.firstCredits, err = t.acquireFirstCredits(ctx, c.chunks[0]); err != nil {
+		return 0, err
+	}
+	defer c.firstCredits.Release()
 	if !t.getStart().IsUsable(mutations) {
 		if err := t.client.renewAttempt(ctx, &t.attempt); err != nil {
 			return 0, err
 		}
 	}
-	c := &loneCommit{transaction: t, mutations: mutations, chunks: cutChunks(mutations)}
 	c.Coordinator, c.Priority, c.StartTime = t.client.commits, t.priority, t.startTime
 	if c.StartTS, c.PrimaryKey = t.startTS, mutations[0].Key; !t.HasLowestKeyAsPrimary {
 		c.PrimaryKey = commit.ChoosePrimaryKey(t.client.router.Snapshot(), c.chunks[0])
@@ -116,7 +124,7 @@ func (c *loneCommit) run(ctx context.Context, beforeCommit BeforeCommit) (protoc
 func (c *loneCommit) prepare(ctx context.Context, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
 	start := time.Now()
 	// The first chunk has the primary key. Were it late, the other chunks' locks could expire without it.
-	if err := c.prewrite(ctx, protocol.StoreWrite, c.chunks[0]); err != nil {
+	if err := c.prewrite(ctx, protocol.StoreWrite, c.chunks[0], start); err != nil {
 		return 0, err
 	}
 	if len(c.chunks) > 1 {
@@ -124,7 +132,7 @@ func (c *loneCommit) prepare(ctx context.Context, beforeCommit BeforeCommit) (pr
 		group.SetLimit(maxConcurrentChunks)
 		for _, chunk := range c.chunks[1:] {
 			if groupCtx.Err() == nil {
-				group.Go(func() error { return c.prewrite(groupCtx, protocol.StoreWriteBulk, chunk) })
+				group.Go(func() error { return c.prewrite(groupCtx, protocol.StoreWriteBulk, chunk, start) })
 			}
 		}
 		if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
@@ -147,8 +155,21 @@ func (c *loneCommit) prepare(ctx context.Context, beforeCommit BeforeCommit) (pr
 	return oracleCommitTS, err
 }
 
-func (c *loneCommit) prewrite(ctx context.Context, method command.Method, mutations []mvcc.Mutation) error {
-	send := func() error { return c.newPrewriteSender(method).Send(ctx, c.Coordinator.Commands, mutations) }
+// prewrite has the priorityTime of batch.Lane.Acquire. All chunks of a commit have the same, so that few commits are partly locked.
+func (c *loneCommit) prewrite(ctx context.Context, method command.Method, mutations []mvcc.Mutation, priorityTime time.Time) error {
+	isBulk := method.GetClass() == protocol.StoreWriteBulk.GetClass()
+	send := func() (err error) {
+		credits, lanes := c.firstCredits, c.transaction.client.lanes
+		if isBulk {
+			credits, err = lanes.bulk.Acquire(ctx, priorityTime, iterateRowSizes(mutations))
+		} else if credits == nil {
+			credits, err = lanes.chooseForChunk(mutations).Acquire(ctx, priorityTime, iterateRowSizes(mutations))
+		}
+		if err != nil {
+			return err
+		}
+		return sendWithCredits(ctx, c.Coordinator.Commands, c.newPrewriteSender(method), mutations, credits)
+	}
 	if c.isStaged {
 		return c.retryWhileRefused(ctx, send, mvcc.StatusLocked, mvcc.StatusRowLocked)
 	}

@@ -75,7 +75,7 @@ func (t *Transaction) beginStagedCommit(ctx context.Context, startTS protocol.Ti
 		unregister()
 	}
 	t.staged = c
-	return c.prewrite(ctx, protocol.StoreWrite, []mvcc.Mutation{c.getPrimaryLock()})
+	return c.prewrite(ctx, protocol.StoreWrite, []mvcc.Mutation{c.getPrimaryLock()}, time.Now())
 }
 
 // ListStagingIDs returns the stagings whose rows the transaction's reads must ask for. The caller must not modify them.
@@ -177,12 +177,13 @@ func (c *stagedCommit) stageRun(ctx context.Context, reference *protocol.StagedR
 	if err := run.sortRows(); err != nil {
 		return err
 	}
+	getValueSize := func(row stagedRow) int { return len(run.getValue(row)) }
 	encode := func(rows []stagedRow) []byte { return run.encodeRows(rows, versionTS) }
 	chunks, chunkCtx := errgroup.WithContext(ctx)
 	chunks.SetLimit(maxStagedChunkCount)
 	for _, rows := range run.cutChunks() {
 		if chunkCtx.Err() == nil {
-			chunks.Go(func() error { return stageItems(chunkCtx, c, reference, rows, run.getKey, encode) })
+			chunks.Go(func() error { return stageItems(chunkCtx, c, reference, rows, run.getKey, getValueSize, encode) })
 		}
 	}
 	err := chunks.Wait()
@@ -194,13 +195,14 @@ func (c *stagedCommit) stageRun(ctx context.Context, reference *protocol.StagedR
 
 // stageRows writes the sorted mutations as a part of run.
 func (c *stagedCommit) stageRows(ctx context.Context, run *protocol.StagedRun, mutations []mvcc.Mutation) error {
-	return stageItems(ctx, c, run, mutations, commit.GetMutationKey, func(part []mvcc.Mutation) []byte { return commit.AppendMutations(nil, part) })
+	return stageItems(ctx, c, run, mutations, commit.GetMutationKey, getValueSize, func(part []mvcc.Mutation) []byte { return commit.AppendMutations(nil, part) })
 }
 
 // stageItems writes the sorted items as a part of run. encode returns their mvcc.MutationList. It waits out a concurrent commit, the stagings
 // of a failed gateway, and a store's lack of memory, which staged rows take only until they are written.
 func stageItems[Item any](
-	ctx context.Context, c *stagedCommit, run *protocol.StagedRun, items []Item, getKey func(Item) keys.Key, encode func([]Item) []byte,
+	ctx context.Context, c *stagedCommit, run *protocol.StagedRun, items []Item,
+	getKey func(Item) keys.Key, getValueSize func(Item) int, encode func([]Item) []byte,
 ) error {
 	sender := command.Sender[Item]{
 		Method: protocol.StoreWriteBulk, GetKey: getKey, EarlierOutcomes: c.transaction.earlierOutcomes,
@@ -221,7 +223,14 @@ func stageItems[Item any](
 			return nil
 		},
 	}
-	send := func() error { return sender.Send(ctx, c.Coordinator.Commands, items) }
+	send := func() error {
+		// An import may last for hours, so each of its requests queues anew.
+		credits, err := c.transaction.client.lanes.bulk.Acquire(ctx, time.Now(), iterateSizes(items, getKey, getValueSize))
+		if err != nil {
+			return err
+		}
+		return sendWithCredits(ctx, c.Coordinator.Commands, sender, items, credits)
+	}
 	return c.retryWhileRefused(ctx, send, mvcc.StatusLocked, mvcc.StatusRowLocked, mvcc.StatusOutOfMemory)
 }
 

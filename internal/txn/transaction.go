@@ -39,6 +39,8 @@ type Transaction struct {
 	isFinished bool
 	// hasWaitedForLock makes the commit urgent: others probably queue for the same row, and would all wait for the slowest member of its batch.
 	hasWaitedForLock bool
+	// excusedDuration is the time for which the commit has waited for credits, batches and unavailable regions, and so for no lock.
+	excusedDuration time.Duration
 	// AfterPrewrite, if not nil, runs once all locks are in place, before the commit timestamp is
 	// requested. An error rolls the transaction back. Such a transaction never joins a batch.
 	AfterPrewrite func(context.Context) error

@@ -278,7 +278,9 @@ func (b *batch) notifyStores(resolution *protocol.Resolution, members []*member)
 // finishMembers wakes members, each of which has a commitTS or an error.
 func (b *batch) finishMembers(members []*member, resolution *protocol.Resolution) {
 	b.recordMetrics(members)
-	if !members[0].IsUrgent {
+	if members[0].IsUrgent {
+		b.queue.urgentBatchCount.Add(-1)
+	} else {
 		b.queue.memberCount.Add(-int64(len(members)))
 		defer b.queue.mayStartBatch.Notify() // The tick may be shorter now.
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"tessel/internal/keys"
 	"tessel/internal/protocol"
 )
 
@@ -32,8 +33,17 @@ const (
 
 // creditTable holds one gateway's windows. It is safe for concurrent use, and the zero value is ready.
 type creditTable struct {
+	// loneMinRowWindow replaces sharedMinRowWindow in a Lane. It is 0 for batches.
+	loneMinRowWindow int
+
 	mutex  sync.Mutex
 	stores map[protocol.NodeID]*storeCredits
+}
+
+func (t *creditTable) isLane() bool { return t.loneMinRowWindow > 0 }
+
+func countRowCredits(key keys.Key, valueBytes int) int {
+	return 1 + (len(key)+valueBytes)/bytesPerCredit
 }
 
 // storeCredits is the state of one store at updateTime.
@@ -48,6 +58,22 @@ type storeCredits struct {
 	transitDelay time.Duration
 	// latency is the store's time until its first answer for the grant of answeredTime.
 	latency time.Duration
+	// isOverdrawn is set if a window was full before the latest grant.
+	isOverdrawn bool
+}
+
+func (s *storeCredits) isFull(usualMinRowWindow int) bool {
+	return s.rows.isFull(s.getMinRowWindow(usualMinRowWindow), s.transitDelay) || s.prewrites.isFull(minPrewriteWindow, s.transitDelay)
+}
+
+// isProbeDue allows one prewrite beyond the windows each time that the age of the oldest grant doubles. The prewrites of a Lane
+// may all wait for locks, whose holder may need credits itself. The answer to the probe ends their grants.
+func (s *storeCredits) isProbeDue(now time.Time) bool {
+	if len(s.grants) == 0 {
+		return true
+	}
+	firstTime, lastTime := s.grants[0].time, s.grants[len(s.grants)-1].time
+	return now.Sub(lastTime) >= max(creditTimeout, 2*s.latency, lastTime.Sub(firstTime))
 }
 
 // getMinRowWindow shrinks usualWindow while the store's queue is too long. All stores of a saturated triple share three cores,
@@ -141,10 +167,21 @@ func (t *creditTable) recordAnswer(g *grant, pendingShare float64, storeLatency 
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	g.recordAnswer(int(float64(g.rowCredits)*pendingShare), storeLatency, now)
+}
+
+// recordPartialAnswer returns rowCredits of g. All the time since the grant counts as the store's latency.
+func (t *creditTable) recordPartialAnswer(g *grant, rowCredits int, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	g.recordAnswer(g.pendingRowCredits-rowCredits, now.Sub(g.time), now)
+}
+
+func (g *grant) recordAnswer(pendingRowCredits int, storeLatency time.Duration, now time.Time) {
 	if g.store.advance(now); g.time.After(g.store.answeredTime) {
 		g.store.answeredTime, g.store.latency = g.time, storeLatency
 	}
-	pendingRowCredits := min(int(float64(g.rowCredits)*pendingShare), g.pendingRowCredits)
+	pendingRowCredits = min(pendingRowCredits, g.pendingRowCredits)
 	growth := 0.0
 	if storeLatency > 0 {
 		g.store.transitDelay = min(max(now.Sub(g.time)-storeLatency, 0), maxTransitDelay)

@@ -256,3 +256,38 @@ func TestWaitingMembersFollowTheLeaderOfTheirRegion(t *testing.T) {
 	require.Contains(t, grants, protocol.NodeID(2))
 	require.Equal(t, 2, f.memberCount)
 }
+
+// The two stores answer in turn, and members of one store take all room at once.
+func TestMemberOfTwoOverloadedStoresIsNotStarved(t *testing.T) {
+	f := newCreditFixture(1)
+	grants := map[protocol.NodeID][]*grant{}
+	runTick := func(arrivals ...*member) []*member {
+		admitted, added := f.runTick(0, arrivals...)
+		for storeID, granted := range added {
+			grants[storeID] = append(grants[storeID], granted)
+		}
+		return admitted
+	}
+	runTick(slices.Concat(f.newMembers(minColdRowCount, 1), f.newMembers(minColdRowCount, 2))...)
+	runTick()
+	transfer := f.newMembers(1, 1, 2)[0]
+	runTick(slices.Concat([]*member{transfer}, f.newMembers(4*minColdRowCount, 1), f.newMembers(4*minColdRowCount, 2))...)
+	var admitted []*member
+	for _, storeID := range []protocol.NodeID{1, 2} {
+		f.credits.release(grantSet{storeID: grants[storeID][0]})
+		admitted = runTick()
+	}
+	require.True(t, slices.Contains(admitted, transfer))
+}
+
+func TestOlderTransactionsGetCreditsFirst(t *testing.T) {
+	f := newCreditFixture(1)
+	_, grants := f.runTick(0, f.newMembers(minColdRowCount, 1)...)
+	f.runTick(0)
+	arrivals := f.newMembers(2, 1)
+	arrivals[0].rank, arrivals[1].rank = 2, 1
+	f.runTick(0, arrivals...)
+	f.credits.release(grants)
+	admitted, _ := f.runTick(0)
+	require.Equal(t, []*member{arrivals[1], arrivals[0]}, admitted)
+}

@@ -29,7 +29,7 @@ type Request struct {
 	SizeBytes int
 	// BeforeCommit may be nil.
 	BeforeCommit commit.Check
-	// IsUrgent gives the transaction a batch of its own, at once.
+	// IsUrgent gives the transaction a batch of its own, at once, if its stores have room and few such batches are running.
 	IsUrgent bool
 }
 
@@ -47,10 +47,17 @@ type member struct {
 	// regions has the region of each mutation at routeTime, or nil.
 	regions   []*routing.Region
 	routeTime time.Time
-	// sequence is the order of arrival. The mutation at blockedIndex is the one for which the member has last lacked credits.
-	sequence     uint64
+	// Waiting members get credits in order of rank, and then of sequence, which is the order of arrival.
+	rank, sequence uint64
+	// The mutation at blockedIndex is the one for which the member has last lacked credits.
 	blockedIndex int
-	index        uint32
+	// hasChangedQueue is set once the member has had its turn at one store while another was full. Two overloaded stores rarely have
+	// room at the same time, so at its next turn it may overdraw the windows of the others, unless their latest grants have done so.
+	hasChangedQueue bool
+	// In a Lane, each mutation stands for the rows of one region, which hold regionCredits of the grants.
+	regionCredits []int
+	grants        grantSet
+	index         uint32
 	// The member is settled at settleTime, when the answer of lastStoreID brings pendingKeyCount to 0. Until then the batch's mutex guards it.
 	pendingKeyCount int
 	settleTime      time.Time
@@ -106,10 +113,8 @@ func (m *member) fail(err error) {
 // Commit runs request in one batch. The transaction has committed if err is nil, and has not unless that is a *commit.UnknownOutcomeError.
 // After a failure, outcome releases its locks. That is nil if the batch has sent nothing or the call has not waited for it.
 func (q *Queue) Commit(ctx context.Context, request Request) (commitTS protocol.Timestamp, outcome *protocol.Resolution, err error) {
-	queued := &member{Request: request, ctx: ctx, queueTime: time.Now(), done: make(chan struct{})}
-	if !request.IsUrgent {
-		queued.findRegions(q.Router.Snapshot(), queued.queueTime)
-	}
+	queued := &member{Request: request, ctx: ctx, rank: uint64(request.Priority), queueTime: time.Now(), done: make(chan struct{})}
+	queued.findRegions(q.Router.Snapshot(), queued.queueTime)
 	if err := q.waitForBatch(queued); err != nil {
 		return 0, nil, err
 	}
@@ -145,8 +150,12 @@ func (q *Queue) waitForBatch(queued *member) error {
 
 // explainTimeout returns the error of a member that stops waiting, with the key range that it probably waited for.
 func (q *Queue) explainTimeout(queued *member) error {
-	cause := errors.Join(queued.ctx.Err(), q.Context().Err())
-	for _, mutation := range queued.Mutations {
+	return q.ExplainTimeout(queued.Mutations, errors.Join(queued.ctx.Err(), q.Context().Err()))
+}
+
+// ExplainTimeout adds to cause the key range of one of mutations whose region has no majority.
+func (q *Queue) ExplainTimeout(mutations []mvcc.Mutation, cause error) error {
+	for _, mutation := range mutations {
 		if err := q.Router.CheckMajority(keys.PointSpan(mutation.Key), cause); err != nil {
 			return err
 		}

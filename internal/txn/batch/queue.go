@@ -31,6 +31,8 @@ const (
 	promptConcurrency, busyConcurrency = 16, 256
 	// A batch does not wait for the tick once it has fullMembersPerStore members for each store of the last one, and at least minFullMemberCount.
 	minFullMemberCount, fullMembersPerStore = 64, 20
+	// maxUrgentBatchCount bounds the running batches of one urgent member. Slow stores cause more waits for row locks, and so more urgent members.
+	maxUrgentBatchCount = 16
 )
 
 // Queue forms the batches of one gateway. It is safe for concurrent use.
@@ -40,8 +42,8 @@ type Queue struct {
 	decisions decisionScheduler
 	// outcomeRange has the primary keys of new batches. If it is nil, the next batch chooses one.
 	outcomeRange atomic.Pointer[outcomeRange]
-	// memberCount is the number of unfinished members, apart from the urgent ones.
-	memberCount atomic.Int64
+	// memberCount is the number of unfinished members, apart from the urgentBatchCount that have urgent batches.
+	memberCount, urgentBatchCount atomic.Int64
 	// mayStartBatch wakes run after the first arrival, the one that fills a batch, or a decision.
 	mayStartBatch syncutil.Signal
 	slowCommitLog rate.Sometimes
@@ -89,17 +91,32 @@ func (q *Queue) getTick(gatewayCount int) link.Tick {
 func (q *Queue) enqueue(queued *member) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	switch {
-	case q.isClosed:
+	if q.isClosed {
 		return false
-	case queued.IsUrgent:
-		q.batches.Go(func() { q.commitBatch([]*member{queued}, link.Tick{}, nil) })
-	default:
+	}
+	if !queued.IsUrgent || !q.startUrgentBatch(queued) {
+		queued.IsUrgent = false
 		q.memberCount.Add(1)
 		if q.arrivals = append(q.arrivals, queued); len(q.arrivals) == 1 || len(q.arrivals) == q.fullMemberCount {
 			q.mayStartBatch.Notify()
 		}
 	}
+	return true
+}
+
+// startUrgentBatch reports false if urgent must wait like any other member. The caller holds the mutex.
+func (q *Queue) startUrgentBatch(urgent *member) bool {
+	if q.urgentBatchCount.Load() >= maxUrgentBatchCount {
+		return false
+	}
+	q.credits.mutex.Lock()
+	defer q.credits.mutex.Unlock()
+	own := newAdmission(&q.credits, max(q.Router.CountGateways(), 1), time.Now())
+	if !own.tryAdd(urgent) {
+		return false
+	}
+	q.urgentBatchCount.Add(1)
+	q.batches.Go(func() { q.commitBatch(own.members, link.Tick{}, own.grants) })
 	return true
 }
 

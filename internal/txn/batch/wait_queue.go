@@ -37,7 +37,7 @@ func (w *waitQueue) admit(arrivals []*member, routes *routing.Table, gatewayCoun
 	// candidates has the oldest member of each store that has room.
 	var candidates memberHeap
 	takeCandidate := func(storeID protocol.NodeID) {
-		if blocked := w.byStore[storeID]; blocked != nil && next.hasRoom(storeID) {
+		if blocked := w.byStore[storeID]; blocked != nil && next.hasRoom(storeID, false) {
 			heap.Push(&candidates, heap.Pop(blocked))
 			if w.memberCount--; blocked.Len() == 0 {
 				delete(w.byStore, storeID)
@@ -54,6 +54,7 @@ func (w *waitQueue) admit(arrivals []*member, routes *routing.Table, gatewayCoun
 			candidate.findRegions(routes, now)
 		}
 		if !next.tryAdd(candidate) {
+			candidate.hasChangedQueue = candidate.hasChangedQueue || candidate.getBlockingStore() != storeID
 			w.add(candidate)
 		}
 		takeCandidate(storeID)
@@ -114,13 +115,16 @@ func (w *waitQueue) listMembers() (members []*member) {
 
 func (m *member) getBlockingStore() protocol.NodeID { return getLeader(m.regions[m.blockedIndex]) }
 
-// memberHeap is a heap.Interface whose first member has the lowest sequence.
+// memberHeap is a heap.Interface whose first member has the lowest rank and sequence.
 type memberHeap []*member
 
-func (h memberHeap) Len() int           { return len(h) }
-func (h memberHeap) Less(i, j int) bool { return h[i].sequence < h[j].sequence }
-func (h memberHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *memberHeap) Push(value any)    { *h = append(*h, value.(*member)) }
+func (h memberHeap) Len() int        { return len(h) }
+func (h memberHeap) Swap(i, j int)   { h[i], h[j] = h[j], h[i] }
+func (h *memberHeap) Push(value any) { *h = append(*h, value.(*member)) }
+
+func (h memberHeap) Less(i, j int) bool {
+	return h[i].rank < h[j].rank || h[i].rank == h[j].rank && h[i].sequence < h[j].sequence
+}
 
 func (h *memberHeap) Pop() any {
 	last := (*h)[len(*h)-1]
