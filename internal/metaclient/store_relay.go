@@ -37,7 +37,7 @@ func (c *Client) CallGatewaysFromStore(ctx context.Context, call *protocol.Gatew
 	return callWithRelays(ctx, c, protocol.CallGateways, protocol.RelayGatewayCall, call, func() []string { return relayAddresses })
 }
 
-// callWithRelays returns the first response, whether direct or relayed.
+// callWithRelays returns the first response, whether direct or relayed. Each relay has at most one copy in flight, because all end at the leader.
 func callWithRelays[Request, Response any](
 	ctx context.Context, c *Client, method, relayMethod transport.Method[Request, Response], request *Request, listRelays func() []string,
 ) (*Response, error) {
@@ -46,7 +46,9 @@ func callWithRelays[Request, Response any](
 	defer calls.Wait()
 	defer cancel()
 	relayed := make(chan *Response, 1)
+	var busyAddresses sync.Map
 	callRelay := func(address string) {
+		defer busyAddresses.Delete(address)
 		if response, err := relayMethod.Call(ctx, c.transport, address, request); err == nil {
 			select {
 			case relayed <- response:
@@ -63,7 +65,9 @@ func callWithRelays[Request, Response any](
 		}
 		for timeutil.Sleep(ctx, delay) {
 			for _, address := range listRelays() {
-				calls.Go(func() { callRelay(address) })
+				if _, isBusy := busyAddresses.LoadOrStore(address, nil); !isBusy {
+					calls.Go(func() { callRelay(address) })
+				}
 			}
 		}
 	})

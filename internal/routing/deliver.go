@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tessel/internal/timeouts"
-	"tessel/internal/timeutil"
 	"tessel/internal/transport"
 )
 
@@ -23,6 +22,7 @@ func Deliver[Message, Response any](
 		defer cancel()
 		for {
 			var err error
+			hasDelivered := store.redeliveries.Subscribe()
 			// No other work chooses a relay for a store that has given up its leaderships. An arbitrary one must not
 			// serve other work, because it may take its own timeout to find that the store has failed.
 			if relay := store.findArbitraryRelay(); relay != nil {
@@ -30,7 +30,10 @@ func Deliver[Message, Response any](
 			} else {
 				_, err = Call(ctx, store, method, message)
 			}
-			if _, hasFailed := errors.AsType[*StoreError](err); !hasFailed || !timeutil.Sleep(ctx, relayRetryDelay) {
+			if err == nil {
+				store.redeliveries.Fire()
+			}
+			if _, hasFailed := errors.AsType[*StoreError](err); !hasFailed || !store.waitForRedelivery(ctx, hasDelivered) {
 				return
 			}
 		}
@@ -41,6 +44,23 @@ func Deliver[Message, Response any](
 	}
 	store.watchDelivery(callUntilAnswered)
 	Send(store, stream, message)
+}
+
+// waitForRedelivery lets one of the store's failed messages try again in each relayRetryDelay, and all once one hasDelivered.
+// It reports false if ctx ends first.
+func (s *Store) waitForRedelivery(ctx context.Context, hasDelivered <-chan struct{}) bool {
+	select {
+	case s.redeliveryTurn <- struct{}{}:
+		defer s.redeliveryTurn.Release()
+		select {
+		case <-time.After(relayRetryDelay):
+		case <-hasDelivered:
+		case <-ctx.Done():
+		}
+	case <-hasDelivered:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }
 
 // deliveryWindow holds the retries of the messages that were sent in one scope of a store at about the same time.

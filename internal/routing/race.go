@@ -110,9 +110,10 @@ func (r ReplicaRace[Response]) callOtherReplicas(ctx context.Context) (_ *Respon
 	otherIDs := slices.DeleteFunc(slices.Clone(regions[0].Voters), func(id protocol.NodeID) bool {
 		return id == r.Store.ID || !router.GetStore(id).isHealthy() || slices.ContainsFunc(regions, func(region *Region) bool { return !slices.Contains(region.Voters, id) })
 	})
-	// The hedges of these small requests need a credit only if they could add to an overload.
-	if len(otherIDs) == 0 || !r.Store.IsStalled() && !router.spendHedgeCredit() {
-		return nil, false
+	// The hedges of these small requests need a credit only if they could add to an overload. Replicas are often saturated together.
+	needsCredit := func(id protocol.NodeID) bool { return !r.Store.IsStalled() || router.GetStore(id).isSlowForSmallHedges() }
+	if slices.ContainsFunc(otherIDs, needsCredit) && !router.spendHedgeCredit() {
+		otherIDs = slices.DeleteFunc(otherIDs, needsCredit)
 	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -121,7 +122,9 @@ func (r ReplicaRace[Response]) callOtherReplicas(ctx context.Context) (_ *Respon
 	responses := make(chan *Response, len(otherIDs))
 	for _, id := range otherIDs {
 		calls.Go(func() {
-			response, _ := r.Call(ctx, router.GetStore(id), true)
+			other := router.GetStore(id)
+			defer time.AfterFunc(StragglerMargin, func() { other.smallHedgePauseEndTime.Store(new(time.Now().Add(hedgePause))) }).Stop()
+			response, _ := r.Call(ctx, other, true)
 			responses <- response
 		})
 	}
@@ -131,4 +134,10 @@ func (r ReplicaRace[Response]) callOtherReplicas(ctx context.Context) (_ *Respon
 		}
 	}
 	return nil, false
+}
+
+// isSlowForSmallHedges is true while the store is stalled itself, and for hedgePause after such a hedge to it was late.
+func (s *Store) isSlowForSmallHedges() bool {
+	endTime := s.smallHedgePauseEndTime.Load()
+	return s.IsStalled() || endTime != nil && time.Now().Before(*endTime)
 }

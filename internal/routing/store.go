@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tessel/internal/protocol"
+	"tessel/internal/syncutil"
 	"tessel/internal/transport"
 )
 
@@ -69,6 +70,8 @@ type Store struct {
 	recoveryEndTime atomic.Pointer[time.Time]
 	// hedgePauseEndTime is nil until a hedge to the store has been late.
 	hedgePauseEndTime atomic.Pointer[time.Time]
+	// smallHedgePauseEndTime is the same for the hedges of a ReplicaRace.
+	smallHedgePauseEndTime atomic.Pointer[time.Time]
 	// lossCount is the number of consecutive reads that a hedge has answered first.
 	lossCount atomic.Int64
 	// avoidance is nil until the store has been slow.
@@ -76,13 +79,16 @@ type Store struct {
 	// deliveryMutex guards deliveries, the latest window, and the retries of all windows.
 	deliveryMutex sync.Mutex
 	deliveries    *deliveryWindow
+	// redeliveries fires after each answer to a call of Deliver. The holder of redeliveryTurn makes the next attempt without one.
+	redeliveries   syncutil.Broadcast
+	redeliveryTurn syncutil.Semaphore
 }
 
 // GetStore returns the store with the ID.
 func (r *Router) GetStore(id protocol.NodeID) *Store {
 	value, ok := r.stores.Load(id)
 	if !ok {
-		store := &Store{ID: id, router: r}
+		store := &Store{ID: id, router: r, redeliveryTurn: syncutil.NewSemaphore(1)}
 		store.scope.Store(r.newCallScope())
 		store.relayScope.Store(r.newCallScope())
 		value, _ = r.stores.LoadOrStore(id, store)

@@ -20,11 +20,13 @@ type Mock struct {
 	Server    *transport.Server
 	Transport *transport.Client
 	Client    *metaclient.Client
+	// Servers has those of StartServer, by host.
+	Servers map[string]*transport.Server
 }
 
 // Start returns a mock whose leader handles only AwaitLeadership.
 func Start(t testing.TB) *Mock {
-	mock := &Mock{Network: memnet.New()}
+	mock := &Mock{Network: memnet.New(), Servers: map[string]*transport.Server{}}
 	mock.Server = mock.StartServer(t, "meta")
 	protocol.AwaitLeadership.Handle(mock.Server, func(ctx context.Context, request *protocol.AwaitLeadershipRequest) (*protocol.AwaitLeadershipResponse, error) {
 		if request.KnownTerm > 0 {
@@ -46,5 +48,6 @@ func (m *Mock) StartServer(t testing.TB, host string) *transport.Server {
 	server := transport.NewServer(slog.New(slog.DiscardHandler))
 	server.Serve(listener)
 	t.Cleanup(server.Close)
+	m.Servers[host] = server
 	return server
 }

@@ -198,6 +198,13 @@ func (g *grant) recordAnswer(pendingRowCredits int, storeLatency time.Duration, 
 	g.countHeldCredits(1)
 }
 
+// cancel ends g, which may be nil, without an answer.
+func (t *creditTable) cancel(g *grant) {
+	if g != nil {
+		t.release(grantSet{0: g})
+	}
+}
+
 // release ends the grants of a finished batch.
 func (t *creditTable) release(grants grantSet) {
 	t.mutex.Lock()

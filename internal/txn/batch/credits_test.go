@@ -291,3 +291,18 @@ func TestOlderTransactionsGetCreditsFirst(t *testing.T) {
 	admitted, _ := f.runTick(0)
 	require.Equal(t, []*member{arrivals[1], arrivals[0]}, admitted)
 }
+
+// K1283: a failed call counted as an answer, so a store that returned got its whole backlog at once.
+func TestFailedCallsDoNotOpenTheWindow(t *testing.T) {
+	queue := &Queue{}
+	f := newCreditFixture(1)
+	f.waitQueue = newWaitQueue(&queue.credits)
+	for arrivals := f.newMembers(20*minColdRowCount, 1); len(arrivals)+f.memberCount > 0; arrivals = nil {
+		admitted, grants := f.runTick(time.Millisecond, arrivals...)
+		require.Len(t, admitted, minColdRowCount/2)
+		failed := &batch{queue: queue, grants: grants}
+		failed.shares = []share{{KeyBatch: routing.KeyBatch[mvcc.Mutation]{Store: &routing.Store{ID: 1}}, isSettled: []bool{false}, pendingCount: 1}}
+		failed.members, failed.shares[0].Regions = admitted[:1], []routing.RegionItems[mvcc.Mutation]{{Items: admitted[0].Mutations}}
+		failed.acceptResult(0, &protocol.PrewriteResult{Status: mvcc.StatusUnavailable})
+	}
+}

@@ -128,7 +128,11 @@ func (b *batch) acceptResult(shareIndex int, result *protocol.PrewriteResult) {
 	if result.Status != mvcc.StatusOK {
 		failures = []*protocol.KeyFailure{{To: uint32(len(answered.isSettled)), Status: result.Status}}
 	}
-	b.settleShare(answered, failures, now)
+	if b.settleShare(answered, failures, now); result.Status == mvcc.StatusUnavailable {
+		// A failed call says nothing about the store's capacity, and must not open the window for its return.
+		b.queue.credits.cancel(b.grants[answered.Store.ID])
+		return
+	}
 	pendingShare := float64(answered.pendingCount) / float64(len(answered.isSettled))
 	b.queue.credits.recordAnswer(b.grants[answered.Store.ID], pendingShare, time.Duration(result.StoreLatencyNanoseconds), now)
 }
