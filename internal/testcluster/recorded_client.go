@@ -43,16 +43,21 @@ func (r *Recording) Clear() {
 	clear(r.writes)
 }
 
-// CountRequests returns the number of recorded requests of method to the named nodes.
-func CountRequests[Request, Response any](r *Recording, method transport.Method[Request, Response], nodeNames ...string) (count int) {
+// CountRequests returns the length of ListRequests.
+func CountRequests[Request, Response any](r *Recording, method transport.Method[Request, Response], nodeNames ...string) int {
+	return len(ListRequests(r, method, nodeNames...))
+}
+
+// ListRequests returns the recorded requests of method to the named nodes.
+func ListRequests[Request, Response any](r *Recording, method transport.Method[Request, Response], nodeNames ...string) (requests []*Request) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, name := range nodeNames {
 		for _, written := range r.writes[name] {
-			count += len(method.FindRequests(written))
+			requests = append(requests, method.FindRequests(written)...)
 		}
 	}
-	return count
+	return requests
 }
 
 type recordedConn struct {

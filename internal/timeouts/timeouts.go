@@ -12,6 +12,8 @@ const (
 	LockTTL = 2500 * time.Millisecond
 	// BatchPrewriteTimeout is how long a member of a batch holds its other locks while a store does not answer for one of its keys.
 	BatchPrewriteTimeout = LockTTL
+	// MaxBatchPrewriteTime replaces that while the store works off a queue, because the repetition would only join that queue again.
+	MaxBatchPrewriteTime = 10 * time.Second
 	// LockHeartbeatInterval separates the extensions of a primary lock.
 	LockHeartbeatInterval = 500 * time.Millisecond
 	// LivenessNoticeInterval separates the notices of a slow commit to the stores with its locks. Each is valid for LockTTL.

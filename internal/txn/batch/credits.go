@@ -7,6 +7,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/timeouts"
 )
 
 // A member needs credits at the leader of each of its keys before it locks any. Credits stand for rows and for prewrites, and return with the
@@ -26,9 +27,10 @@ const (
 	maxTransitDelay = 2 * targetQueueDelay
 	// maxWindowGrowth bounds the window that one fast answer opens, as a multiple of its credits.
 	maxWindowGrowth = 8
-	// creditTimeout, or twice the store's latency, ends a grant if the store has answered for a part of it or for a later one, so that one unavailable region does not
-	// stop the other regions of its store. A store that answers nothing gets no more.
+	// creditTimeout, or twice the store's latency, ends a grant if the store has answered for most of it or of a later one, so that one unavailable region does not
+	// stop the other regions of its store. A store that answers nothing gets no more, nor does one whose late answers show that its regions are merely slow.
 	creditTimeout = 500 * time.Millisecond
+	peakDecayTime = 2 * time.Second
 )
 
 // creditTable holds one gateway's windows. It is safe for concurrent use, and the zero value is ready.
@@ -52,12 +54,16 @@ type storeCredits struct {
 	// grants is in order of time.
 	grants     []*grant
 	updateTime time.Time
-	// answeredTime is the time of the latest grant with an answer.
+	// answeredTime is the time of the latest grant of whose rows the store has answered half.
 	answeredTime time.Time
+	// lateAnswerTime is when the store has last answered for rows that were creditTimeout old.
+	lateAnswerTime time.Time
 	// transitDelay is the part of the latest answer's round trip that was outside the store.
 	transitDelay time.Duration
-	// latency is the store's time until its first answer for the grant of answeredTime.
+	// latency is the store's time for that half of the grant of answeredTime. The first answer would hide a slow quorum behind its fastest region.
 	latency time.Duration
+	// peakLatency is the store's longest time for any answer. It decays with the time constant peakDecayTime.
+	peakLatency time.Duration
 	// isOverdrawn is set if a window was full before the latest grant.
 	isOverdrawn bool
 }
@@ -98,7 +104,7 @@ func (w *window) isFull(minWindow int, transitDelay time.Duration) bool {
 type grant struct {
 	store *storeCredits
 	time  time.Time
-	// Of the rowCredits, the store has not answered pendingRowCredits. The prewrite is pending until the first answer.
+	// Of the rowCredits, the store has not answered pendingRowCredits. The prewrite is pending until the first answer for a row.
 	rowCredits, pendingRowCredits int
 	isPrewritePending             bool
 	// hasEnded is set once the grant holds no credits, even if some are pending.
@@ -125,12 +131,23 @@ func (s *storeCredits) advance(now time.Time) {
 	if elapsed <= 0 {
 		return
 	}
+	s.peakLatency = time.Duration(float64(s.peakLatency) * math.Exp(-float64(elapsed)/float64(peakDecayTime)))
 	decay := math.Exp(-float64(elapsed) / float64(targetQueueDelay))
 	s.rows.answeredCredits, s.prewrites.answeredCredits, s.updateTime = s.rows.answeredCredits*decay, s.prewrites.answeredCredits*decay, now
-	for len(s.grants) > 0 && (s.grants[0].hasEnded || now.Sub(s.grants[0].time) >= max(creditTimeout, 2*s.latency) && !s.grants[0].time.After(s.answeredTime)) {
+	for len(s.grants) > 0 && (s.grants[0].hasEnded || s.grants[0].hasExpired(now)) {
 		s.grants[0].end()
 		s.grants = s.grants[1:]
 	}
+}
+
+// getProgressDeadline returns until when the store counts as working off a queue.
+func (s *storeCredits) getProgressDeadline() time.Time {
+	return s.lateAnswerTime.Add(timeouts.BatchPrewriteTimeout)
+}
+
+func (g *grant) hasExpired(now time.Time) bool {
+	s := g.store
+	return now.Sub(g.time) >= max(creditTimeout, 2*s.latency) && !g.time.After(s.answeredTime) && now.After(s.getProgressDeadline())
 }
 
 func (s *storeCredits) addGrant(now time.Time) *grant {
@@ -178,10 +195,18 @@ func (t *creditTable) recordPartialAnswer(g *grant, rowCredits int, now time.Tim
 }
 
 func (g *grant) recordAnswer(pendingRowCredits int, storeLatency time.Duration, now time.Time) {
-	if g.store.advance(now); g.time.After(g.store.answeredTime) {
-		g.store.answeredTime, g.store.latency = g.time, storeLatency
+	if pendingRowCredits >= g.pendingRowCredits {
+		return
 	}
-	pendingRowCredits = min(pendingRowCredits, g.pendingRowCredits)
+	if now.Sub(g.time) >= creditTimeout {
+		g.store.lateAnswerTime = now
+	}
+	if g.store.advance(now); g.time.After(g.store.answeredTime) && 2*pendingRowCredits <= g.rowCredits {
+		g.store.answeredTime, g.store.latency = g.time, storeLatency
+	} else if g.time.After(g.store.answeredTime) {
+		g.store.latency = max(g.store.latency, storeLatency)
+	}
+	g.store.peakLatency = max(g.store.peakLatency, storeLatency)
 	growth := 0.0
 	if storeLatency > 0 {
 		g.store.transitDelay = min(max(now.Sub(g.time)-storeLatency, 0), maxTransitDelay)
@@ -196,6 +221,29 @@ func (g *grant) recordAnswer(pendingRowCredits int, storeLatency time.Duration, 
 	g.countHeldCredits(-1)
 	g.pendingRowCredits, g.isPrewritePending = pendingRowCredits, false
 	g.countHeldCredits(1)
+}
+
+// getProgressDeadline is that of the store of g, or zero for nil.
+func (t *creditTable) getProgressDeadline(g *grant) time.Time {
+	if g == nil {
+		return time.Time{}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return g.store.getProgressDeadline()
+}
+
+// getLowestPeakLatency returns the peakLatency of the fastest store of grants, or 0 if there is none.
+func (t *creditTable) getLowestPeakLatency(grants grantSet, now time.Time) (lowest time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isFirst := true
+	for _, granted := range grants {
+		if granted.store.advance(now); isFirst || granted.store.peakLatency < lowest {
+			lowest, isFirst = granted.store.peakLatency, false
+		}
+	}
+	return lowest
 }
 
 // cancel ends g, which may be nil, without an answer.

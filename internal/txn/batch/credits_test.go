@@ -81,10 +81,21 @@ func TestSilentStoreDelaysOnlyItsOwnWritersUntilItAnswers(t *testing.T) {
 	f.runTick(creditTimeout + 1)
 	require.Equal(t, 6, f.memberCount)
 
-	// The store runs, so the rows that are still pending wait for a region.
 	f.credits.recordAnswer(grants[1], 1, time.Millisecond, f.now)
 	f.runTick(1)
+	require.Equal(t, 6, f.memberCount, "a report without a locked row is no answer")
+	f.credits.recordAnswer(grants[1], 0, time.Millisecond, f.now)
+	f.runTick(1)
 	require.Zero(t, f.memberCount)
+}
+
+// The store answers for most rows at once, so those that stay pending wait for an unavailable region.
+func TestRowsOfAnUnavailableRegionLoseTheirCredits(t *testing.T) {
+	f := newCreditFixture(1)
+	_, grants := f.runTick(0, f.newMembers(minColdRowCount/2, 1)...)
+	f.credits.recordAnswer(grants[1], 0.4, time.Millisecond, f.now.Add(time.Millisecond))
+	require.Positive(t, f.credits.getStore(1, f.now.Add(creditTimeout-1)).rows.heldCredits)
+	require.Zero(t, f.credits.getStore(1, f.now.Add(creditTimeout)).rows.heldCredits)
 }
 
 // storeModel answers its requests in order. It takes a fixed time for each prewrite and each row.
@@ -167,7 +178,10 @@ func TestPendingRowsOfASaturatedStoreKeepTheirCredits(t *testing.T) {
 	f.credits.recordAnswer(grants[1], 0.9, latency, f.now.Add(latency))
 	admitted, _ := f.runTick(2*latency-1, f.newMembers(1, 1)...)
 	require.Empty(t, admitted)
-	admitted, _ = f.runTick(2)
+	admitted, _ = f.runTick(2 * latency)
+	require.Empty(t, admitted)
+	f.credits.recordAnswer(grants[1], 0, 4*latency, f.now)
+	admitted, _ = f.runTick(1)
 	require.Len(t, admitted, 1)
 }
 

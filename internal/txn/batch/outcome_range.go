@@ -26,6 +26,8 @@ const (
 	// slowPrimaryTimeout is how long a member may wait for the primary lock alone before new batches leave its range.
 	// After stalledPrimaryTimeout, the members join those batches, as do those of a decision that is still queued.
 	slowPrimaryTimeout, stalledPrimaryTimeout = 30 * time.Millisecond, 200 * time.Millisecond
+	// Another range gains nothing while all stores of a batch have queues, so the two are at least once and stallLatencyFactor times the fastest one's peak latency.
+	stallLatencyFactor = 3
 	// maxDecisionRequestCount bounds the requests in flight to one range. Further decisions share the next one.
 	maxDecisionRequestCount = 2
 )
@@ -70,17 +72,27 @@ func (b *batch) sendDecision(ctx context.Context, transaction mvcc.Transaction, 
 	r.mutex.Unlock()
 	ticker := time.NewTicker(stalledPrimaryTimeout)
 	defer ticker.Stop()
-	for deadline := time.Now().Add(timeouts.BatchPrewriteTimeout - stalledPrimaryTimeout); ; {
+	for startTime := time.Now(); ; {
 		select {
 		case <-decision.done:
 			return decision.outcome, decision.regionSpan, decision.err
-		case <-ticker.C:
+		case now := <-ticker.C:
 			// An earlier retry gains only if new batches have left the range.
-			if (b.queue.outcomeRange.Load() != r || time.Now().After(deadline)) && r.withdraw(decision) {
+			_, timeout := b.getPrimaryTimeouts(now)
+			if b.queue.outcomeRange.Load() == r {
+				timeout = max(timeout, timeouts.BatchPrewriteTimeout-stalledPrimaryTimeout)
+			}
+			if now.Sub(startTime) >= timeout && r.withdraw(decision) {
 				return mvcc.Outcome{}, keys.Span{}, commit.ErrNotSent
 			}
 		}
 	}
+}
+
+// getPrimaryTimeouts returns slowPrimaryTimeout and stalledPrimaryTimeout for the current load.
+func (b *batch) getPrimaryTimeouts(now time.Time) (slowTimeout, stalledTimeout time.Duration) {
+	latency := b.queue.credits.getLowestPeakLatency(b.grants, now)
+	return max(slowPrimaryTimeout, latency), max(stalledPrimaryTimeout, stallLatencyFactor*latency)
 }
 
 // withdraw reports whether decision was still queued.

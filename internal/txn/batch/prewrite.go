@@ -48,7 +48,7 @@ type share struct {
 // startPrewrite sends the mutations. Their results are accepted until stop is called.
 func (b *batch) startPrewrite() (stop func()) {
 	request := &protocol.ForwardedBatch{
-		Header: b.NewPrewrite(), TimeoutNanoseconds: int64(timeouts.BatchPrewriteTimeout), TickNanoseconds: int64(b.Tick), IsAligned: b.isAligned,
+		Header: b.NewPrewrite(), TimeoutNanoseconds: int64(timeouts.MaxBatchPrewriteTime), TickNanoseconds: int64(b.Tick), IsAligned: b.isAligned,
 	}
 	for _, retried := range b.members {
 		if earlier := retried.EarlierOutcomes; len(earlier) > 0 && !slices.Contains(request.EarlierOutcomes, earlier[len(earlier)-1]) {
@@ -166,12 +166,32 @@ func (b *batch) settleShare(answered *share, failures []*protocol.KeyFailure, no
 }
 
 // failPendingKeys settles all keys that no store has answered for.
-func (b *batch) failPendingKeys() {
+func (b *batch) failPendingKeys() { b.failShares(func(*share) bool { return true }) }
+
+// failSilentShares is failPendingKeys for the stores that are not working off a queue. It returns the time of the next call.
+func (b *batch) failSilentShares(now time.Time) (deadline time.Time) {
+	deadline = b.sendTime.Add(timeouts.MaxBatchPrewriteTime)
+	isLast := !now.Before(deadline)
+	b.failShares(func(late *share) bool {
+		progressDeadline := b.queue.credits.getProgressDeadline(b.grants[late.Store.ID])
+		if progressDeadline.After(now) && progressDeadline.Before(deadline) {
+			deadline = progressDeadline
+		}
+		return isLast || !progressDeadline.After(now)
+	})
+	return deadline
+}
+
+// failShares settles the pending keys of the shares that satisfy isFailed.
+func (b *batch) failShares(isFailed func(*share) bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	lateCount := b.unsettledCount
+	unsettledCount := b.unsettledCount
 	for i := range b.shares {
 		late := &b.shares[i]
+		if late.pendingCount == 0 || !isFailed(late) {
+			continue
+		}
 		late.visitMutations(0, len(late.isSettled), func(index int, mutation *mvcc.Mutation, _ *routing.Region) {
 			if !late.isSettled[index] {
 				late.isUnavailable = true
@@ -180,7 +200,7 @@ func (b *batch) failPendingKeys() {
 		})
 		b.settleShare(late, nil, time.Now())
 	}
-	b.Coordinator.Metrics.LateMembers.Add(float64(lateCount))
+	b.Coordinator.Metrics.LateMembers.Add(float64(unsettledCount - b.unsettledCount))
 }
 
 func (b *batch) failKey(mutation *mvcc.Mutation, failure *commit.KeyFailure) {
@@ -225,6 +245,7 @@ func (b *batch) takeSettledMembers() (settled []*member, isLast bool) {
 // awaitMembers returns once all members that are left are settled, or one has been for stragglerTimeout. The caller must check primaryFailure.
 func (b *batch) awaitMembers(ctx context.Context) {
 	deadline, primaryTimeout := b.sendTime.Add(timeouts.BatchPrewriteTimeout), slowPrimaryTimeout
+	hasRevisedRange, hasOtherRange := false, false
 	timer := time.NewTimer(time.Until(deadline))
 	defer timer.Stop()
 	for {
@@ -244,12 +265,25 @@ func (b *batch) awaitMembers(ctx context.Context) {
 		switch {
 		case isReady:
 			return
-		case hasPrimaryFailed || ctx.Err() != nil || !now.Before(deadline) || isDue && primaryTimeout > slowPrimaryTimeout:
+		case hasPrimaryFailed || ctx.Err() != nil:
 			b.failPendingKeys()
+		case !now.Before(deadline):
+			deadline = b.failSilentShares(now)
 		case isDue:
-			// Without a store that is known to be faster, a retry would gain nothing.
-			if primaryTimeout = timeouts.BatchPrewriteTimeout; b.reviseOutcomeRange(true) {
-				primaryTimeout = stalledPrimaryTimeout
+			slowTimeout, stalledTimeout := b.getPrimaryTimeouts(now)
+			waitDuration := now.Sub(settled[0].settleTime)
+			if !hasRevisedRange && waitDuration >= slowTimeout {
+				hasRevisedRange, hasOtherRange = true, b.reviseOutcomeRange(true)
+			}
+			switch {
+			case !hasRevisedRange:
+				primaryTimeout = slowTimeout
+			case !hasOtherRange:
+				primaryTimeout = timeouts.MaxBatchPrewriteTime // Without a store that is known to be faster, a retry would gain nothing.
+			case waitDuration < stalledTimeout:
+				primaryTimeout = stalledTimeout
+			default:
+				b.failPendingKeys()
 			}
 		default:
 			timer.Reset(min(dueTime.Sub(now), deadline.Sub(now)))
