@@ -111,7 +111,9 @@ func (r ReplicaRace[Response]) callOtherReplicas(ctx context.Context) (_ *Respon
 		return id == r.Store.ID || !router.GetStore(id).isHealthy() || slices.ContainsFunc(regions, func(region *Region) bool { return !slices.Contains(region.Voters, id) })
 	})
 	// The hedges of these small requests need a credit only if they could add to an overload. Replicas are often saturated together.
-	needsCredit := func(id protocol.NodeID) bool { return !r.Store.IsStalled() || router.GetStore(id).isSlowForSmallHedges() }
+	needsCredit := func(id protocol.NodeID) bool {
+		return !r.Store.IsStalled() || router.GetStore(id).isSlowForSmallHedges()
+	}
 	if slices.ContainsFunc(otherIDs, needsCredit) && !router.spendHedgeCredit() {
 		otherIDs = slices.DeleteFunc(otherIDs, needsCredit)
 	}
