@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/tidwall/btree"
@@ -37,7 +36,6 @@ type Engine struct {
 
 	db       *pebble.DB
 	observer Observer
-	openTime time.Time
 	// reports holds empty *Report, and batchBuffers empty *batchBuffers.
 	reports, batchBuffers sync.Pool
 
@@ -69,7 +67,6 @@ func NewEngine(db *pebble.DB, observer Observer) *Engine {
 	return &Engine{
 		db:           db,
 		observer:     observer,
-		openTime:     time.Now(),
 		reports:      sync.Pool{New: func() any { return new(Report) }},
 		batchBuffers: sync.Pool{New: func() any { return new(batchBuffers) }},
 		regions:      map[protocol.RegionID]*region{},

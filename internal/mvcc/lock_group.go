@@ -40,8 +40,6 @@ type lockGroup struct {
 	expiryTS  atomic.Uint64
 	// loadTime is when this replica got the group. No command may depend on it.
 	loadTime time.Time
-	// isCopied is set if the group came with a snapshot or from the disk, and not with its prewrite. The same applies.
-	isCopied bool
 	// absentKeyBits has bit i set only if no key has the hash i modulo 64. It may be 0.
 	absentKeyBits uint64
 	// run is nil, unless the mutations are to be staged. Such a group enters no lock table.
@@ -87,7 +85,7 @@ func newLockGroup(prewrite *protocol.Prewrite) (*lockGroup, error) {
 
 // withMutations returns a group of the same transaction that holds mutations.
 func (g *lockGroup) withMutations(mutations MutationList) *lockGroup {
-	group := &lockGroup{Transaction: g.Transaction, priority: g.priority, mutations: mutations, loadTime: g.loadTime, isCopied: g.isCopied}
+	group := &lockGroup{Transaction: g.Transaction, priority: g.priority, mutations: mutations, loadTime: g.loadTime}
 	group.expiryTS.Store(g.expiryTS.Load())
 	return group
 }

@@ -236,21 +236,36 @@ func (r *region) hasPrimaryLock(startTS protocol.Timestamp) bool {
 	return r.locks.primaryCounts[startTS] > 0 && !r.isRetired.Load()
 }
 
-// CheckRollback reports whether a rollback needs a log entry. If not, the transaction has an outcome or
-// a primary lock that has not expired, and result is what the command would return. A lock that this replica has had
-// for less than minLockAge counts as not expired: a new leader may not have heard from its gateway yet.
-// Each move restarts that time, so after a snapshot it ends at the latest minLockAge/2 after the lock's expiry.
-func (e *Engine) CheckRollback(regionID protocol.RegionID, rollback *protocol.Rollback, minLockAge time.Duration) (result Result, isNeeded bool, err error) {
-	transaction := NewTransaction(rollback.GetTransaction())
-	if primary := e.findPrimaryGroup(regionID, transaction); primary != nil {
-		isRecent := rollback.GetCurrentTs() != 0 && time.Since(primary.loadTime) < minLockAge
-		if isRecent && primary.isCopied && time.Since(e.openTime) >= minLockAge {
-			isRecent = protocol.Timestamp(rollback.GetCurrentTs()) < protocol.Timestamp(primary.expiryTS.Load()).Add(minLockAge/2)
+// finalExpiryMark is the logical part of an expiry that CheckRollback has granted. A writer's own expiry has it only by
+// chance, and then merely lacks that grace period.
+const finalExpiryMark = 1<<protocol.LogicalBits - 1
+
+// CheckRollback returns the command that a rollback needs in the log, or nil if the transaction has an outcome or
+// a primary lock that has not expired. result is the rollback's result unless the command is the rollback itself.
+//
+// A replica that has had an expired lock for less than lockTTL may not have heard from its gateway yet, so it extends the
+// lock by the rest of that time instead. The log records that, and no later leader repeats it. The grace period exceeds
+// lockTTL/2 only by the time for which no leader has checked the lock, as after an outage.
+func (e *Engine) CheckRollback(regionID protocol.RegionID, command *protocol.Command, lockTTL time.Duration) (result Result, needed *protocol.Command, err error) {
+	rollback := command.GetRollback()
+	transaction, currentTS := NewTransaction(rollback.GetTransaction()), protocol.Timestamp(rollback.GetCurrentTs())
+	primary := e.findPrimaryGroup(regionID, transaction)
+	if primary == nil {
+		if result, err = readOutcome(e.db, transaction); err != nil || result.Status != StatusPending {
+			return result, nil, err
 		}
-		return Result{Status: StatusPending}, !isRecent && !primary.outlasts(rollback), nil
+		return result, command, nil
 	}
-	result, err = readOutcome(e.db, transaction)
-	return result, result.Status == StatusPending, err
+	result = Result{Status: StatusPending}
+	expiryTS, lockAge := protocol.Timestamp(primary.expiryTS.Load()), time.Since(primary.loadTime)
+	if primary.outlasts(rollback) {
+		return result, nil, nil
+	} else if currentTS == 0 || lockAge >= lockTTL || expiryTS&finalExpiryMark == finalExpiryMark {
+		return result, command, nil
+	}
+	gracePeriod := min(lockTTL/2+max(currentTS.Sub(expiryTS), 0), lockTTL-lockAge)
+	extension := &protocol.ExtendLock{Transaction: transaction.Ref(), ExpiryTs: uint64(currentTS.Add(gracePeriod) | finalExpiryMark)}
+	return result, &protocol.Command{Operation: &protocol.Command_ExtendLock{ExtendLock: extension}}, nil
 }
 
 // findPrimaryGroup returns the unresolved group that locks the transaction's primary key in the region, or nil.

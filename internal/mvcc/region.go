@@ -105,7 +105,6 @@ func (r *region) loadLocks(encoded []byte) (*lockGroup, error) {
 	}
 	group, err := newLockGroup(&record)
 	if err == nil {
-		group.isCopied = true
 		r.locks.add(group)
 	}
 	return group, err

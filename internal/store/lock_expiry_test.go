@@ -87,3 +87,22 @@ func TestLiveWriterKeepsItsLocksWhenTimeJumps(t *testing.T) {
 		require.NoError(f.T, err)
 	})
 }
+
+// The lock expires during the outage, and no replica remembers its writer afterwards.
+func TestLiveWriterKeepsItsLocksThroughARestartOfAllStores(t *testing.T) {
+	for _, outage := range []time.Duration{2 * time.Second, 2500 * time.Millisecond, 6 * time.Second} {
+		txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+			commit := f.StartCommit(f.BeginPut(f.Transactions, 1, txntest.LeftRow, txntest.RightRow)).WaitUntilPaused()
+			for _, name := range f.ListNames("store") {
+				f.Crash(name)
+			}
+			time.Sleep(outage)
+			for _, name := range f.ListNames("store") {
+				f.Restart(name)
+			}
+			time.Sleep(2 * timeouts.LockTTL)
+			_, err := commit.Resume(nil)
+			require.NoError(f.T, err, "after an outage of %s", outage)
+		})
+	}
+}

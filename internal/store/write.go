@@ -96,18 +96,19 @@ func (s *Store) prepareProposals(
 	}
 	for _, index := range indexes {
 		command := commands[index]
-		if rollback := command.GetCommand().GetRollback(); rollback != nil {
+		logged := command.GetCommand()
+		if rollback := logged.GetRollback(); rollback != nil {
 			// Each store with an expired lock of the transaction asks at every sweep. Only the decision needs the log.
-			outcome, isNeeded, err := s.rows.CheckRollback(protocol.RegionID(command.GetRegionId()), rollback, timeouts.LockTTL)
-			if err != nil {
+			var outcome mvcc.Result
+			if outcome, logged, err = s.rows.CheckRollback(protocol.RegionID(command.GetRegionId()), logged, timeouts.LockTTL); err != nil {
 				return nil, nil, err
 			}
-			if !isNeeded || rollback.GetCurrentTs() != 0 && s.liveWriters.contains(protocol.Timestamp(rollback.GetTransaction().GetStartTs())) {
+			if logged == nil || rollback.GetCurrentTs() != 0 && s.liveWriters.contains(protocol.Timestamp(rollback.GetTransaction().GetStartTs())) {
 				results[index] = encodeResult(outcome)
 				continue
 			}
 		}
-		data, file, err := s.encodeCommand(command.GetCommand())
+		data, file, err := s.encodeCommand(logged)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -129,7 +130,11 @@ func (s *Store) prepareProposals(
 // command tolerates duplicates.
 func (s *Store) newCommandResult(command *protocol.RegionCommand, proposed replication.Result) *protocol.CommandResult {
 	if proposed.Err == nil {
-		return encodeResult(proposed.Value.(mvcc.Result))
+		result := proposed.Value.(mvcc.Result)
+		if result.Status == mvcc.StatusOK && command.GetCommand().GetRollback() != nil {
+			result.Status = mvcc.StatusPending // CheckRollback has extended the lock instead.
+		}
+		return encodeResult(result)
 	}
 	regionError := &protocol.RegionError{Routes: s.host.FindRoutes(command.GetSpan().KeySpan())}
 	if rejection, isRejected := errors.AsType[*replication.RejectionError](proposed.Err); isRejected {

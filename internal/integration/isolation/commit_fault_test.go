@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/integration/harness"
-	"tessel/internal/knownbug"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 	"tessel/internal/timeouts"
@@ -110,11 +109,9 @@ func testLockExpiryBesideMoves(t *testing.T, rowCount int) {
 	})
 }
 
-// Each store that has just started keeps a lock for timeouts.LockTTL, also if the region has had a leader all the time.
+// A store that has just started gives a lock a grace period, which the next such store must not repeat.
 func TestAbandonedLockExpiresWhileRestartedStoresLead(t *testing.T) {
-	if knownbug.AllowFailure(t, "K361", "the lock has outlived its bound") {
-		return
-	}
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const fromRegion = " FROM tessel.regions WHERE table_name = 'items'"
 		f := harness.StartFixture(t, testcluster.Options{MetaCount: 1, AllowsCommitFaults: true})
