@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"tessel/internal/protocol"
@@ -141,16 +142,27 @@ func (s *Scheduler) UsesTriples() bool {
 }
 
 // RecordUnreachable notes that a region's leader has failed to give the store a replica or the leadership, although both send heartbeats.
-// A small cluster has no stores to spare, and ignores it.
+// A small cluster has no stores to spare, so the store is only the last choice there.
 func (s *Scheduler) RecordUnreachable(id protocol.NodeID, now time.Time) {
 	s.refreshStores()
-	if store := s.stores[id]; store != nil && s.usesTriples && !store.machine.isUnreachable {
+	switch store := s.stores[id]; {
+	case store == nil:
+	case s.usesTriples:
 		store.machine.isUnreachable = true
 		store.machine.exclusion.start(exclusionBackoff, now)
+	case !store.isLastChoice:
+		store.isLastChoice, s.lastChoices = true, append(s.lastChoices, store)
+		store.lastChoicePeriod.start(exclusionBackoff, now)
 	}
 }
 
 func (s *Scheduler) expireExclusions(now time.Time) {
+	s.lastChoices = slices.DeleteFunc(s.lastChoices, func(member *store) bool {
+		if member.isLastChoice = now.Before(member.lastChoicePeriod.end); !member.isLastChoice {
+			s.hasStoreChanged = true
+		}
+		return !member.isLastChoice
+	})
 	for _, excluded := range s.machines {
 		if excluded.isUnreachable && !now.Before(excluded.exclusion.end) {
 			excluded.isUnreachable, s.hasStoreChanged = false, true

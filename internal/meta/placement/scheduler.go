@@ -75,6 +75,8 @@ type Scheduler struct {
 	copysetRing []CopysetID
 	// zoneOutages has the zones whose silent stores keep their replicas, by name.
 	zoneOutages map[string]*zoneOutage
+	// lastChoices has the stores with isLastChoice.
+	lastChoices []*store
 	// usesTriples tells whether copysets have ReplicaCount members. It and the stores' machines are out of date while isLayoutStale.
 	usesTriples, isLayoutStale bool
 	needsAssignment            bool

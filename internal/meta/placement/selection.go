@@ -61,18 +61,26 @@ func countSharingPairs(domainCount int) (pairCount int) {
 }
 
 // selectStore returns the candidate outside excluded that shares the fewest failure domains with
-// kept, and among those the least loaded. It returns nil if there is none.
+// kept, and among those the least loaded reachable one. It returns nil if there is none.
 func selectStore(candidates, kept, excluded []*store, table keys.TableID) *store {
 	var best *store
 	for _, candidate := range candidates {
 		if candidate.acceptsReplicas() && !slices.Contains(excluded, candidate) && (best == nil || cmp.Or(
 			cmp.Compare(countConflicts(candidate, kept), countConflicts(best, kept)),
+			cmp.Compare(candidate.getChoiceRank(), best.getChoiceRank()),
 			compareLoads(candidate, best, replicaLoad, table),
 		) < 0) {
 			best = candidate
 		}
 	}
 	return best
+}
+
+func (s *store) getChoiceRank() int {
+	if s.isLastChoice {
+		return 1
+	}
+	return 0
 }
 
 // selectStores returns the best stores of candidates for a whole region.
@@ -90,7 +98,7 @@ func selectStores(candidates []*store, table keys.TableID) []*store {
 func selectLeader(region *region, stores []*store, table keys.TableID) *store {
 	getRank := func(candidate *store) int {
 		switch {
-		case candidate.isSlow || candidate.machine.isUnreachable:
+		case candidate.isSlow || candidate.isLastChoice || candidate.machine.isUnreachable:
 			return 2
 		case candidate.isFollowerOnly:
 			return 1

@@ -76,6 +76,9 @@ type store struct {
 	loads          [loadKindCount]load
 	// isSlow is set while the store refuses leaderships.
 	isSlow bool
+	// isLastChoice is set by RecordUnreachable, until lastChoicePeriod ends.
+	isLastChoice     bool
+	lastChoicePeriod exclusion
 	// deposition starts when the store loses a leadership without an operator. heartbeatTime is that of its last heartbeat.
 	deposition    exclusion
 	heartbeatTime time.Time

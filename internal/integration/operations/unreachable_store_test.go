@@ -9,14 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/integration/harness"
-	"tessel/internal/knownbug"
 	"tessel/internal/testcluster"
 )
 
 func TestDecommissionPassesAStoreThatItsPeersCannotReach(t *testing.T) {
-	if knownbug.AllowFailure(t, "K1054", "the decommission has made no progress") {
-		return
-	}
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := harness.StartFixture(t, testcluster.Options{MetaCount: 1})
 		f.First.Run("CREATE TABLE entries (id int PRIMARY KEY)")
