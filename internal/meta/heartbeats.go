@@ -24,7 +24,8 @@ func (r *registry) recordHeartbeats(ctx context.Context, batch *protocol.Heartbe
 		if request.Node.ID() == 0 {
 			return nil, errors.New("the heartbeat has no node ID")
 		}
-		if request.IsJoining {
+		// A gateway's join must not overtake its predecessor's last heartbeat, which would then bring that one back.
+		if request.IsJoining && !r.isReplacingGateway(request.Node) {
 			batcher = r.changes
 		}
 		r.liveness.record(request.Node.ID(), request.Usage, request.Activity)
@@ -59,6 +60,14 @@ func (r *registry) recordHeartbeats(ctx context.Context, batch *protocol.Heartbe
 		response.Responses[i].StateCheckId = stateCheckID
 	}
 	return response, nil
+}
+
+// isReplacingGateway reports whether node is a new gateway with the endpoint of a registered one.
+func (r *registry) isReplacingGateway(node *protocol.Node) (isReplacing bool) {
+	if node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
+		r.state.inspect(func() { isReplacing = r.state.nodes[node.ID()] == nil && r.state.endpoints[getEndpoint(node)] != 0 })
+	}
+	return isReplacing
 }
 
 // newHeartbeatResponse runs with the state locked.

@@ -151,12 +151,14 @@ func TestGatewaysWithOneAddressKeepTheirSnapshots(t *testing.T) {
 			execute(reader, "SELECT * FROM payments; COMMIT")
 		}
 		// A restart replaces only the gateway's own predecessor.
-		// A heartbeat that is still on its way would bring that one back until it is found to be silent.
-		cluster.Stop(names[0])
-		time.Sleep(500 * time.Millisecond)
-		require.Len(t, findNodeIDs(t, cluster, "gateway"), 2)
-		cluster.Restart(names[0])
-		cluster.Connect(names[0])
+		// Some of these pauses leave its last heartbeat in a batch of the meta leader.
+		for pause := 400 * time.Millisecond; pause < 700*time.Millisecond; pause += 20 * time.Millisecond {
+			time.Sleep(pause)
+			require.Len(t, findNodeIDs(t, cluster, "gateway"), 2)
+			cluster.Stop(names[0])
+			cluster.Restart(names[0])
+			cluster.Connect(names[0])
+		}
 		require.Len(t, findNodeIDs(t, cluster, "gateway"), 2)
 	})
 }
