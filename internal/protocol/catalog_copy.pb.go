@@ -74,11 +74,13 @@ type CatalogCopy struct {
 	FirstRead uint64 `protobuf:"varint,2,opt,name=first_read,json=firstRead,proto3" json:"first_read,omitempty"`
 	LastRead  uint64 `protobuf:"varint,3,opt,name=last_read,json=lastRead,proto3" json:"last_read,omitempty"`
 	// The stored values.
-	Relations     [][]byte             `protobuf:"bytes,4,rep,name=relations,proto3" json:"relations,omitempty"`
-	Roles         [][]byte             `protobuf:"bytes,5,rep,name=roles,proto3" json:"roles,omitempty"`
-	LockSnapshot  *CatalogLockSnapshot `protobuf:"bytes,6,opt,name=lock_snapshot,json=lockSnapshot,proto3" json:"lock_snapshot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Relations    [][]byte             `protobuf:"bytes,4,rep,name=relations,proto3" json:"relations,omitempty"`
+	Roles        [][]byte             `protobuf:"bytes,5,rep,name=roles,proto3" json:"roles,omitempty"`
+	LockSnapshot *CatalogLockSnapshot `protobuf:"bytes,6,opt,name=lock_snapshot,json=lockSnapshot,proto3" json:"lock_snapshot,omitempty"`
+	// The encoded list of the tables that subscriptions are copying. Releases up to 0.5.1 omit it, and their copies are not used.
+	IncompleteCopies []byte `protobuf:"bytes,7,opt,name=incomplete_copies,json=incompleteCopies,proto3" json:"incomplete_copies,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CatalogCopy) Reset() {
@@ -149,6 +151,13 @@ func (x *CatalogCopy) GetRoles() [][]byte {
 func (x *CatalogCopy) GetLockSnapshot() *CatalogLockSnapshot {
 	if x != nil {
 		return x.LockSnapshot
+	}
+	return nil
+}
+
+func (x *CatalogCopy) GetIncompleteCopies() []byte {
+	if x != nil {
+		return x.IncompleteCopies
 	}
 	return nil
 }
@@ -252,7 +261,7 @@ const file_catalog_copy_proto_rawDesc = "" +
 	"\n" +
 	"\x12catalog_copy.proto\x12\x06tessel\"2\n" +
 	"\x12CopyCatalogRequest\x12\x1c\n" +
-	"\twatermark\x18\x01 \x01(\x04R\twatermark\"\xd9\x01\n" +
+	"\twatermark\x18\x01 \x01(\x04R\twatermark\"\x86\x02\n" +
 	"\vCatalogCopy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -260,7 +269,8 @@ const file_catalog_copy_proto_rawDesc = "" +
 	"\tlast_read\x18\x03 \x01(\x04R\blastRead\x12\x1c\n" +
 	"\trelations\x18\x04 \x03(\fR\trelations\x12\x14\n" +
 	"\x05roles\x18\x05 \x03(\fR\x05roles\x12@\n" +
-	"\rlock_snapshot\x18\x06 \x01(\v2\x1b.tessel.CatalogLockSnapshotR\flockSnapshot\"\xde\x01\n" +
+	"\rlock_snapshot\x18\x06 \x01(\v2\x1b.tessel.CatalogLockSnapshotR\flockSnapshot\x12+\n" +
+	"\x11incomplete_copies\x18\a \x01(\fR\x10incompleteCopies\"\xde\x01\n" +
 	"\x13CatalogLockSnapshot\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x04R\twatermark\x12\x19\n" +
 	"\bstart_ts\x18\x02 \x01(\x04R\astartTs\x12\x15\n" +

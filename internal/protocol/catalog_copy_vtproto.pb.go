@@ -63,6 +63,11 @@ func (m *CatalogCopy) CloneVT() *CatalogCopy {
 		}
 		r.Roles = tmpContainer
 	}
+	if rhs := m.IncompleteCopies; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.IncompleteCopies = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -172,6 +177,13 @@ func (m *CatalogCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.IncompleteCopies) > 0 {
+		i -= len(m.IncompleteCopies)
+		copy(dAtA[i:], m.IncompleteCopies)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IncompleteCopies)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.LockSnapshot != nil {
 		size, err := m.LockSnapshot.MarshalToSizedBufferVT(dAtA[:i])
@@ -364,6 +376,10 @@ func (m *CatalogCopy) SizeVT() (n int) {
 	}
 	if m.LockSnapshot != nil {
 		l = m.LockSnapshot.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.IncompleteCopies)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -663,6 +679,40 @@ func (m *CatalogCopy) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.LockSnapshot.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteCopies", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IncompleteCopies = append(m.IncompleteCopies[:0], dAtA[iNdEx:postIndex]...)
+			if m.IncompleteCopies == nil {
+				m.IncompleteCopies = []byte{}
 			}
 			iNdEx = postIndex
 		default:

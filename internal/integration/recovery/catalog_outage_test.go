@@ -1,7 +1,9 @@
 package recovery_test
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -9,8 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/admission"
 	"tessel/internal/integration/harness"
+	"tessel/internal/keys"
 	"tessel/internal/knownbug"
+	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
@@ -83,5 +88,23 @@ func TestGatewayUsesNoCopyFromBeforeTheLastChange(t *testing.T) {
 		f.Crash("gateway-1")
 		f.Network.Heal()
 		third.RequireError(harness.ReadBalance, sqlerror.SystemError)
+	})
+}
+
+func TestCopiedCatalogHidesTheIncompleteTablesOfASubscription(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := harness.StartFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 4})
+		f.First.Run(harness.AccountsSchema)
+		crashMajority := f.SelectMajority(harness.CatalogKey, harness.AccountsKey)
+		definitions := catalog.New(f.Meta, f.Router, f.Transactions, admission.NewMemoryPool(1<<30, time.Second), slog.Default())
+		require.NoError(t, definitions.RunChange(t.Context(), func(_ context.Context, editor *catalog.Editor) error {
+			return editor.SetIncompleteCopies(&catalog.Subscription{ID: 1, Name: "follower"}, []keys.TableID{editor.Snapshot().Lookup("public", "accounts").ID})
+		}))
+		time.Sleep(2 * time.Second)
+		crashMajority()
+		client := harness.Client{Conn: f.Connect(f.AddGateway()), T: t}
+		client.Run("SET lock_timeout = 1")
+		client.RequireError(harness.ReadBalance, sqlerror.ObjectNotInPrerequisiteState)
 	})
 }

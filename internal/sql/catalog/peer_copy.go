@@ -89,14 +89,16 @@ func (c *Catalog) exportCache(_ context.Context, request *protocol.CopyCatalogRe
 			exported.Relations = append(exported.Relations, []byte(relation.encoded))
 		}
 	}
-	return exported, nil
+	var err error
+	exported.IncompleteCopies, err = encodeValue(cached.incompleteCopies)
+	return exported, err
 }
 
 func (c *Catalog) copyCache(ctx context.Context, client *transport.Client, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
 	copied, err := protocol.CopyCatalog.Call(ctx, client, address, &protocol.CopyCatalogRequest{Watermark: uint64(c.meta.CatalogWatermark())})
-	if err != nil || copied.LockSnapshot == nil {
+	if err != nil || copied.LockSnapshot == nil || len(copied.IncompleteCopies) == 0 {
 		return err
 	}
 	// GetSnapshot may be called with the timestamps of the copy, so the watermark must be as recent as those.
@@ -110,6 +112,9 @@ func (c *Catalog) copyCache(ctx context.Context, client *transport.Client, addre
 			return err
 		}
 		snapshot.add(relation)
+	}
+	if err := decodeValue(copied.IncompleteCopies, &snapshot.incompleteCopies); err != nil {
+		return err
 	}
 	if err := snapshot.addStoredRoles(copied.Roles); err != nil {
 		return err
