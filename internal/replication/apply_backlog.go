@@ -47,7 +47,8 @@ func (b *applyBacklog) add(committed *raftpb.Message) {
 // isBacklogDueLocked reports whether there are entries that must be applied now.
 func (r *Replica) isBacklogDueLocked() bool {
 	b := &r.backlog
-	isAwaited := len(r.reads.waits) > 0 || len(r.proposals.appended) > 0 || r.election.deferredTimeoutNow != nil || r.recovery != nil
+	isAwaited := len(r.reads.waits) > 0 || len(r.proposals.appended) > 0 || r.election.deferredTimeoutNow != nil ||
+		r.recovery != nil || r.deferredAcknowledgement != nil
 	return !b.isEmpty() && (b.isDue || b.size >= maxBacklogSize || r.role != raft.StateFollower || isAwaited)
 }
 

@@ -434,6 +434,8 @@ func selectElections(m *metrics) prometheus.Counter { return m.elections }
 func selectSnapshots(m *metrics) prometheus.Counter { return m.snapshotsInstalled }
 func selectAborts(m *metrics) prometheus.Counter    { return m.mergesAborted }
 
+func selectCatchUpBytes(m *metrics) prometheus.Counter { return m.catchUpBytes }
+
 func requireRejection(t testing.TB, err error, code protocol.RegionErrorCode) {
 	t.Helper()
 	var rejection *RejectionError

@@ -67,4 +67,7 @@ type Config struct {
 	// MaxLogSize is the size in bytes up to which a region's log is retained for a replica that lags
 	// or is receiving a snapshot. The default is 64 MiB.
 	MaxLogSize int64
+	// MaxAppendBacklogSize is the size in bytes of received entries that wait for the node's disk or workers, from which it
+	// drops large appends. The default is 32 MiB.
+	MaxAppendBacklogSize int64
 }

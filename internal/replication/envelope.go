@@ -40,6 +40,8 @@ type envelope struct {
 	// truncationIndex is the index through which the leader allows the log to be truncated.
 	truncationIndex uint64
 	message         *raftpb.Message
+	// entrySize is the size in bytes of the entries of a message in an inbox.
+	entrySize int
 	// peer is the other node: the destination before sending and the source after receiving.
 	// It is nil for a message from the local node.
 	peer *peer

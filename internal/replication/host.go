@@ -59,6 +59,8 @@ type Host struct {
 	lowerBoundWaitStart atomic.Int64
 	// replicaCount counts the handles that were ever created.
 	replicaCount atomic.Uint64
+	// appendBacklogSize is the size in bytes of the entries from peers that wait for this node; see append_budget.go.
+	appendBacklogSize atomic.Int64
 
 	termStamps  termStamps
 	index       replicaIndex
@@ -89,6 +91,7 @@ func Open(config Config) (*Host, error) {
 	config.WorkerCount = cmp.Or(config.WorkerCount, min(max(runtime.GOMAXPROCS(0), 2), 16))
 	config.SnapshotRate = cmp.Or(config.SnapshotRate, defaultSnapshotRate)
 	config.MaxLogSize = cmp.Or(config.MaxLogSize, defaultMaxLogSize)
+	config.MaxAppendBacklogSize = cmp.Or(config.MaxAppendBacklogSize, defaultMaxAppendBacklogSize)
 	h := &Host{config: config, lifecycle: syncutil.NewSemaphore(1), startTime: time.Now()}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.metrics = newMetrics(config.Registerer)

@@ -3,6 +3,7 @@ package replication
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -26,6 +27,8 @@ type inbox struct {
 	// areCompletionsDeferred is set while a completion is no reason to schedule the replica.
 	areCompletionsDeferred bool
 	isClosed               bool
+	// backlogSize is Host.appendBacklogSize, which includes the entries of envelopes and held.
+	backlogSize *atomic.Int64
 }
 
 // pushEnvelope returns false if the replica is stopped.
@@ -44,20 +47,35 @@ func (b *inbox) pushOrHoldEnvelope(e envelope, hasFiles bool) (isOpen, isFirstHe
 	defer b.mutex.Unlock()
 	switch {
 	case b.isClosed || len(b.envelopes)+len(b.held) >= maxInboxLength:
+		return !b.isClosed, false
 	case hasFiles || len(b.held) > 0:
 		b.held = append(b.held, e)
 		isFirstHeld = len(b.held) == 1
 	default:
 		b.envelopes = append(b.envelopes, e)
 	}
-	return !b.isClosed, isFirstHeld
+	if e.entrySize > 0 {
+		b.backlogSize.Add(int64(e.entrySize))
+	}
+	return true, isFirstHeld
+}
+
+// releaseEntries removes envelopes that have left the inbox from the node's backlog.
+func (b *inbox) releaseEntries(envelopes []envelope) {
+	for i := range envelopes {
+		if size := envelopes[i].entrySize; size > 0 {
+			b.backlogSize.Add(-int64(size))
+		}
+	}
 }
 
 // releaseFirstHeld pushes the first held envelope, and returns the next.
 func (b *inbox) releaseFirstHeld() (next envelope, hasNext bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if !b.isClosed {
+	if b.isClosed {
+		b.releaseEntries(b.held[:1])
+	} else {
 		b.envelopes = append(b.envelopes, b.held[0])
 	}
 	if b.held = slices.Delete(b.held, 0, 1); len(b.held) == 0 {
@@ -107,6 +125,7 @@ func (b *inbox) take(buffer []envelope) (envelopes []envelope, completionCount i
 func (b *inbox) close() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.releaseEntries(b.envelopes)
 	b.envelopes, b.isClosed = nil, true
 }
 

@@ -44,6 +44,8 @@ type logCompletion struct {
 	done    syncutil.Signal
 	// isPassive lets the write wait for the next sync, instead of starting one.
 	isPassive bool
+	// entrySize is the write's part of Host.appendBacklogSize.
+	entrySize int64
 }
 
 func (w *logWriter) initialize(host *Host, sequences []raftlog.Sequence) {
@@ -161,7 +163,9 @@ func (w *logWriter) run() {
 			h.metrics.syncSeconds.Observe(duration.Seconds())
 		}
 
+		var entrySize int64
 		for _, completion := range completions {
+			entrySize += completion.entrySize
 			for i := range completion.remote {
 				output.send(&completion.remote[i])
 			}
@@ -170,6 +174,7 @@ func (w *logWriter) run() {
 			}
 			completion.done.Notify()
 		}
+		h.appendBacklogSize.Add(-entrySize)
 		clear(completions)
 		output.flush()
 	}

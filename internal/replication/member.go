@@ -39,6 +39,8 @@ type member struct {
 	isWaiting bool
 	// isLagging is true while the member is in Host.lagging or in the hands of its sampler.
 	isLagging bool
+	// isCatchUpQueued tells which of the peer's catch-up senders have a job for the member.
+	isCatchUpQueued [catchUpPriorityCount]bool
 }
 
 func (r *Replica) setMembersLocked(region *protocol.RegionDescriptor) {

@@ -9,6 +9,7 @@ type metrics struct {
 	proposals, entries, messages, elections, suspicions              prometheus.Counter
 	snapshotsSent, snapshotsInstalled, mergesAborted, entriesSpilled prometheus.Counter
 	snapshotsOverSplit, snapshotsOverMerge                           prometheus.Counter
+	catchUpBytes, appendsDropped                                     prometheus.Counter
 	syncSeconds, applySeconds, entrySeconds                          prometheus.Histogram
 	awakeReplicas, waitingReplicas                                   prometheus.Gauge
 }
@@ -31,6 +32,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		entries:            newCounter("entries", "Log entries that this node appended as the leader."),
 		entriesSpilled:     newCounter("entries_spilled", "Log entries that outlived their journal record."),
 		messages:           newCounter("messages", "Raft messages sent."),
+		catchUpBytes:       newCounter("catch_up_bytes", "Bytes of applied entries that this node sent to followers which had missed them."),
+		appendsDropped:     newCounter("appends_dropped", "Appends that this node dropped because of its backlog of entries. The leaders repeat them."),
 		elections:          newCounter("elections", "Elections that this node started."),
 		suspicions:         newCounter("suspicions", "Times that this node began to suspect a peer."),
 		snapshotsSent:      newCounter("snapshots_sent", "Snapshots that a receiver acknowledged."),

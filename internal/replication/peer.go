@@ -29,6 +29,7 @@ type peer struct {
 	learnedAddress atomic.Pointer[string]
 	liveness       peerLiveness
 	barriers       batchRunner[barrierProbe]
+	catchUp        [catchUpPriorityCount]catchUpSender
 	// probeLatency is the recent duration of a ConfirmTerms call, as a time.Duration. A failed call counts as
 	// barrierTimeout there, and not at all in answerLatency.
 	probeLatency, answerLatency atomic.Int64
@@ -74,6 +75,9 @@ func (t *peerTable) getPeer(nodeID protocol.NodeID) *peer {
 		p = &peer{host: t.host, nodeID: nodeID}
 		p.barriers.host, p.barriers.runBatch = t.host, p.confirmTerms
 		p.barriers.maxRunning, p.barriers.maxBatchSize = maxBarrierCalls, maxBarrierBatchSize
+		for priority := range catchUpPriorityCount {
+			p.catchUp[priority].peer, p.catchUp[priority].priority = p, priority
+		}
 		p.renewCallScope()
 		t.byNode[nodeID] = p
 		t.peers = append(t.peers, p)

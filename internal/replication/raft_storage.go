@@ -32,8 +32,15 @@ func (s *raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 }
 
 func (s *raftStorage) Entries(startIndex, endIndex, maxSize uint64) ([]*raftpb.Entry, error) {
-	if startIndex <= s.log.GetTruncatedIndex() {
+	r := (*Replica)(s)
+	if startIndex <= r.log.GetTruncatedIndex() {
 		return nil, raft.ErrCompacted
+	} else if startIndex <= r.appliedIndex && startIndex <= r.raft.BasicStatus().Applied {
+		return r.readEntriesForFollowerLocked(startIndex, endIndex, maxSize)
 	}
-	return s.log.ReadEntries(s.host.config.Engine.DB, s.host.entryFiles, startIndex, endIndex, maxSize)
+	return r.readEntriesLocked(startIndex, endIndex, maxSize)
+}
+
+func (r *Replica) readEntriesLocked(startIndex, endIndex, maxSize uint64) ([]*raftpb.Entry, error) {
+	return r.log.ReadEntries(r.host.config.Engine.DB, r.host.entryFiles, startIndex, endIndex, maxSize)
 }

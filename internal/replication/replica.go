@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"tessel/internal/kernel"
 	"tessel/internal/protocol"
@@ -80,7 +81,10 @@ type Replica struct {
 	pendingWriteCount int
 	// lastAcknowledgement is the term and the index of the last response to an append since a heartbeat.
 	lastAcknowledgement raftlog.Position
-	background          backgroundState
+	// deferredAcknowledgement is sent once its index is applied. It may be nil.
+	deferredAcknowledgement *raftpb.Message
+	catchUp                 catchUpState
+	background              backgroundState
 	// promptCommitIndex is, on a leader, the last entry whose commit notice must not be withheld.
 	promptCommitIndex uint64
 	// truncationIndex is the index through which no member is expected to need the log.
@@ -107,6 +111,8 @@ type Replica struct {
 	schedulingState atomic.Int32
 	inbox           inbox
 	isQuarantined   atomic.Bool
+	// unappliedSize is the replica's part of Host.appendBacklogSize, apart from its inbox and its log writes. Writing it needs mutex.
+	unappliedSize atomic.Int64
 	// areRowsSaved needs the ownership.
 	areRowsSaved bool
 }
@@ -137,6 +143,7 @@ func (h *Host) newReplica(stored *storedReplica, machine RegionMachine) *Replica
 		recovery:     recovery.New(h.config.NodeID, stored.vote.Recovery),
 		areRowsSaved: stored.vote.IsQuarantined,
 	}
+	r.inbox.backlogSize = &h.appendBacklogSize
 	h.originID.CompareAndSwap(nil, new(stored.state.Region.OriginId))
 	r.isQuarantined.Store(stored.vote.IsQuarantined)
 	r.setStateLocked(stored.state)
@@ -186,6 +193,7 @@ func (r *Replica) stop() {
 	r.isStopped = true
 	r.role, r.leader = raft.StateFollower, nil
 	r.inbox.close()
+	r.chargeUnappliedEntriesLocked()
 	r.proposals.rejectQueued(newNotFoundError(r.regionID))
 	r.proposals.abandonAppended(neverTick)
 	r.reads.failWaits()

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -42,6 +43,7 @@ func (w *worker) process(r *Replica) {
 	for i := range envelopes {
 		r.stepLocked(&envelopes[i], &w.output)
 	}
+	r.inbox.releaseEntries(envelopes)
 	clear(envelopes)
 	w.envelopes = envelopes
 	// Proposals get their timestamps and their place in r.log in this one critical section, which a
@@ -51,6 +53,8 @@ func (w *worker) process(r *Replica) {
 	if r.raft.HasReady() {
 		r.handleReadyLocked(&w.output)
 	}
+	r.queueLaggingFollowersLocked()
+	r.chargeUnappliedEntriesLocked()
 	if isDue := r.isBacklogDueLocked(); isDue && w.isInline {
 		r.schedule()
 	} else if isDue {
@@ -63,6 +67,8 @@ func (w *worker) process(r *Replica) {
 		r.host.metrics.applySeconds.Observe(time.Since(start).Seconds())
 		r.mutex.Lock()
 		r.finishApplyLocked(due.responses)
+		r.sendDeferredAcknowledgementLocked(&w.output)
+		r.chargeUnappliedEntriesLocked()
 	}
 	if !r.backlog.isEmpty() {
 		r.listForTicksLocked()
@@ -147,7 +153,7 @@ func (r *Replica) handleReadyLocked(output *dispatcher) {
 			for _, response := range message.Responses {
 				if response.GetType() == raftpb.MsgPreVoteResp && !response.GetReject() {
 					r.sendPreVoteGrantLocked(response, output)
-				} else if !r.isRepeatedAcknowledgementLocked(response) {
+				} else if !r.isRepeatedAcknowledgementLocked(response) && !r.deferAcknowledgementLocked(response, ready.Entries) {
 					r.addDeferredMessage(&completion, response)
 				}
 			}
@@ -219,7 +225,10 @@ func (r *Replica) writeLogLocked(entries []*raftpb.Entry, hasNewVote bool, compl
 		}
 		return
 	}
-	completion.isPassive = true
+	if completion.isPassive = true; !r.isLeader() {
+		completion.entrySize = int64(sumEntrySizes(entries, math.MaxInt))
+		r.host.appendBacklogSize.Add(completion.entrySize)
+	}
 	output.needsSync = output.needsSync || hasNewVote || !r.isBackgroundWriteLocked(entries)
 	// The commit index is otherwise recovered from the applied index. It is written with a membership
 	// change, so that a restarted replica is never two configurations behind its log.

@@ -34,6 +34,9 @@ const (
 // can buffer. minLockMemoryBytes holds the concurrent commits of a restore or an index build.
 const lockPercent, minLockMemoryBytes = 50, 64 << 20
 
+// The entries that wait for a follower take up to appendBacklogPercent. minAppendBacklogBytes holds the chunks of a bulk load.
+const appendBacklogPercent, minAppendBacklogBytes = 5, 16 << 20
+
 // storeStallTimeout is long, because no client can keep a store's memory: each request ends by itself.
 const storeStallTimeout = time.Minute
 
@@ -102,6 +105,8 @@ func startStore(ctx context.Context, node *node) error {
 			defer context.AfterFunc(ctx, cancel)()
 			return member.RecordCounter(callCtx)
 		},
+		MaxAppendBacklogSize: max(divisibleBytes/100*appendBacklogPercent, minAppendBacklogBytes),
+
 		IsCounterUnverified: joined.IsCounterUnverified,
 		Memory:              memory,
 		CheckCacheBytes:     divisibleBytes / 100 * checkCachePercent,

@@ -46,9 +46,10 @@ type Config struct {
 	FirstNewRegionID    protocol.RegionID
 	RecordDiskCounter   func(context.Context) error
 	SyncCounter         replication.SyncCounterDirectory
-	// PrepareSoleWorker and SnapshotRate are those of replication.Config.
-	PrepareSoleWorker func()
-	SnapshotRate      int
+	// PrepareSoleWorker, SnapshotRate and MaxAppendBacklogSize are those of replication.Config.
+	PrepareSoleWorker    func()
+	SnapshotRate         int
+	MaxAppendBacklogSize int64
 	// AwaitLearner is that of replication.Config. It, Observer and Registerer may be nil.
 	AwaitLearner func(ctx context.Context, span keys.Span)
 	Observer     mvcc.Observer
@@ -164,6 +165,8 @@ func Open(config Config) (*Store, error) {
 		SaveRows: func(region *protocol.RegionDescriptor) (string, error) {
 			return salvage.SaveRows(config.Engine, rows, region)
 		},
+		MaxAppendBacklogSize: config.MaxAppendBacklogSize,
+
 		GetTimestamp: config.Meta.GetTimestamp,
 		Logger:       config.Logger,
 		Registerer:   config.Registerer,
