@@ -48,7 +48,7 @@ func Convert(err error) *sqlerror.Error {
 	case HasType[*txn.SnapshotTooOldError](err), errors.Is(err, metaclient.ErrBelowSafePoint):
 		return sqlerror.Wrap(sqlerror.SnapshotTooOld, err)
 	case HasType[*txn.DiskFullError](err):
-		return sqlerror.Wrap(sqlerror.DiskFull, err).WithHint("Find the store in tessel.nodes, and free or add space. Reads, DELETE, TRUNCATE and DROP still work.")
+		return sqlerror.Wrap(sqlerror.DiskFull, err).WithHint("Find the store in tessel.nodes, and free or add space. Reads, TRUNCATE and DROP still work, and so does a DELETE of as many rows as the disk's reserve can record.")
 	case errors.Is(err, txn.ErrStoreOutOfMemory), errors.Is(err, txn.ErrRowLocksOutOfMemory):
 		return sqlerror.Wrap(sqlerror.OutOfMemory, err).WithHint("Retry with smaller or fewer concurrent transactions.")
 	case HasType[*txn.TooLargeError](err):

@@ -205,8 +205,10 @@ type PeerHeartbeat struct {
 	IsOracleUnreachable bool `protobuf:"varint,13,opt,name=is_oracle_unreachable,json=isOracleUnreachable,proto3" json:"is_oracle_unreachable,omitempty"`
 	// As in RaftBatch.
 	HighestTimestamp uint64 `protobuf:"varint,20,opt,name=highest_timestamp,json=highestTimestamp,proto3" json:"highest_timestamp,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Absent from a meta node, from release 0.5.1 or older, and if the file system does not report its usage.
+	DiskSpace     *DiskSpace `protobuf:"bytes,30,opt,name=disk_space,json=diskSpace,proto3" json:"disk_space,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerHeartbeat) Reset() {
@@ -337,6 +339,67 @@ func (x *PeerHeartbeat) GetHighestTimestamp() uint64 {
 	return 0
 }
 
+func (x *PeerHeartbeat) GetDiskSpace() *DiskSpace {
+	if x != nil {
+		return x.DiskSpace
+	}
+	return nil
+}
+
+// DiskSpace is a sample of the file system of a store's data directory.
+type DiskSpace struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FreeBytes uint64                 `protobuf:"varint,1,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// The free space that remains for deletions and for the engine once the disk counts as full.
+	ReserveBytes  uint64 `protobuf:"varint,2,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskSpace) Reset() {
+	*x = DiskSpace{}
+	mi := &file_replication_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskSpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskSpace) ProtoMessage() {}
+
+func (x *DiskSpace) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskSpace.ProtoReflect.Descriptor instead.
+func (*DiskSpace) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DiskSpace) GetFreeBytes() uint64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *DiskSpace) GetReserveBytes() uint64 {
+	if x != nil {
+		return x.ReserveBytes
+	}
+	return 0
+}
+
 // BarrierRequest asks for the confirmation of terms. The lists are parallel.
 type BarrierRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -357,7 +420,7 @@ type BarrierRequest struct {
 
 func (x *BarrierRequest) Reset() {
 	*x = BarrierRequest{}
-	mi := &file_replication_proto_msgTypes[2]
+	mi := &file_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +432,7 @@ func (x *BarrierRequest) String() string {
 func (*BarrierRequest) ProtoMessage() {}
 
 func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[2]
+	mi := &file_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +445,7 @@ func (x *BarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierRequest.ProtoReflect.Descriptor instead.
 func (*BarrierRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{2}
+	return file_replication_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BarrierRequest) GetToNodeId() uint64 {
@@ -465,7 +528,7 @@ type BarrierResponse struct {
 
 func (x *BarrierResponse) Reset() {
 	*x = BarrierResponse{}
-	mi := &file_replication_proto_msgTypes[3]
+	mi := &file_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +540,7 @@ func (x *BarrierResponse) String() string {
 func (*BarrierResponse) ProtoMessage() {}
 
 func (x *BarrierResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[3]
+	mi := &file_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +553,7 @@ func (x *BarrierResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarrierResponse.ProtoReflect.Descriptor instead.
 func (*BarrierResponse) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{3}
+	return file_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BarrierResponse) GetAnswers() []uint64 {
@@ -532,7 +595,7 @@ type LogPositionsRequest struct {
 
 func (x *LogPositionsRequest) Reset() {
 	*x = LogPositionsRequest{}
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +607,7 @@ func (x *LogPositionsRequest) String() string {
 func (*LogPositionsRequest) ProtoMessage() {}
 
 func (x *LogPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +620,7 @@ func (x *LogPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPositionsRequest.ProtoReflect.Descriptor instead.
 func (*LogPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{4}
+	return file_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogPositionsRequest) GetToNodeId() uint64 {
@@ -623,7 +686,7 @@ type LogPositionsResponse struct {
 
 func (x *LogPositionsResponse) Reset() {
 	*x = LogPositionsResponse{}
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +698,7 @@ func (x *LogPositionsResponse) String() string {
 func (*LogPositionsResponse) ProtoMessage() {}
 
 func (x *LogPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +711,7 @@ func (x *LogPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPositionsResponse.ProtoReflect.Descriptor instead.
 func (*LogPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{5}
+	return file_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogPositionsResponse) GetReports() []*LogPositionReport {
@@ -694,7 +757,7 @@ type LogPositionReport struct {
 
 func (x *LogPositionReport) Reset() {
 	*x = LogPositionReport{}
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +769,7 @@ func (x *LogPositionReport) String() string {
 func (*LogPositionReport) ProtoMessage() {}
 
 func (x *LogPositionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +782,7 @@ func (x *LogPositionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPositionReport.ProtoReflect.Descriptor instead.
 func (*LogPositionReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{6}
+	return file_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogPositionReport) GetTerm() uint64 {
@@ -798,7 +861,7 @@ type PendingMerge struct {
 
 func (x *PendingMerge) Reset() {
 	*x = PendingMerge{}
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +873,7 @@ func (x *PendingMerge) String() string {
 func (*PendingMerge) ProtoMessage() {}
 
 func (x *PendingMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +886,7 @@ func (x *PendingMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingMerge.ProtoReflect.Descriptor instead.
 func (*PendingMerge) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{7}
+	return file_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PendingMerge) GetRightRegionId() uint64 {
@@ -859,7 +922,7 @@ type RegionState struct {
 
 func (x *RegionState) Reset() {
 	*x = RegionState{}
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +934,7 @@ func (x *RegionState) String() string {
 func (*RegionState) ProtoMessage() {}
 
 func (x *RegionState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +947,7 @@ func (x *RegionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionState.ProtoReflect.Descriptor instead.
 func (*RegionState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{8}
+	return file_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegionState) GetRegion() *RegionDescriptor {
@@ -925,7 +988,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1000,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1013,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{9}
+	return file_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AppliedState) GetAppliedIndex() uint64 {
@@ -1022,7 +1085,7 @@ type VoteState struct {
 
 func (x *VoteState) Reset() {
 	*x = VoteState{}
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1097,7 @@ func (x *VoteState) String() string {
 func (*VoteState) ProtoMessage() {}
 
 func (x *VoteState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1110,7 @@ func (x *VoteState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteState.ProtoReflect.Descriptor instead.
 func (*VoteState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{10}
+	return file_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VoteState) GetReplicaId() uint64 {
@@ -1129,7 +1192,7 @@ type HostState struct {
 
 func (x *HostState) Reset() {
 	*x = HostState{}
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1204,7 @@ func (x *HostState) String() string {
 func (*HostState) ProtoMessage() {}
 
 func (x *HostState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1217,7 @@ func (x *HostState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostState.ProtoReflect.Descriptor instead.
 func (*HostState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{11}
+	return file_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostState) GetFormatVersion() uint64 {
@@ -1256,7 +1319,7 @@ type RecoveryState struct {
 
 func (x *RecoveryState) Reset() {
 	*x = RecoveryState{}
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1331,7 @@ func (x *RecoveryState) String() string {
 func (*RecoveryState) ProtoMessage() {}
 
 func (x *RecoveryState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1344,7 @@ func (x *RecoveryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryState.ProtoReflect.Descriptor instead.
 func (*RecoveryState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{12}
+	return file_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecoveryState) GetExemptNodeIds() []uint64 {
@@ -1317,7 +1380,7 @@ type PendingIngestion struct {
 
 func (x *PendingIngestion) Reset() {
 	*x = PendingIngestion{}
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1392,7 @@ func (x *PendingIngestion) String() string {
 func (*PendingIngestion) ProtoMessage() {}
 
 func (x *PendingIngestion) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1405,7 @@ func (x *PendingIngestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingIngestion.ProtoReflect.Descriptor instead.
 func (*PendingIngestion) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{13}
+	return file_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PendingIngestion) GetFileNames() []string {
@@ -1385,7 +1448,7 @@ type AdminCommand struct {
 
 func (x *AdminCommand) Reset() {
 	*x = AdminCommand{}
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1460,7 @@ func (x *AdminCommand) String() string {
 func (*AdminCommand) ProtoMessage() {}
 
 func (x *AdminCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1473,7 @@ func (x *AdminCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCommand.ProtoReflect.Descriptor instead.
 func (*AdminCommand) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{14}
+	return file_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AdminCommand) GetKind() AdminCommandKind {
@@ -1497,7 +1560,7 @@ type MergeCheckRequest struct {
 
 func (x *MergeCheckRequest) Reset() {
 	*x = MergeCheckRequest{}
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1572,7 @@ func (x *MergeCheckRequest) String() string {
 func (*MergeCheckRequest) ProtoMessage() {}
 
 func (x *MergeCheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1585,7 @@ func (x *MergeCheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCheckRequest.ProtoReflect.Descriptor instead.
 func (*MergeCheckRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{15}
+	return file_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MergeCheckRequest) GetToNodeId() uint64 {
@@ -1562,7 +1625,7 @@ type MergeCheckResponse struct {
 
 func (x *MergeCheckResponse) Reset() {
 	*x = MergeCheckResponse{}
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1637,7 @@ func (x *MergeCheckResponse) String() string {
 func (*MergeCheckResponse) ProtoMessage() {}
 
 func (x *MergeCheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1650,7 @@ func (x *MergeCheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCheckResponse.ProtoReflect.Descriptor instead.
 func (*MergeCheckResponse) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{16}
+	return file_replication_proto_rawDescGZIP(), []int{17}
 }
 
 // SnapshotHeader describes a snapshot.
@@ -1603,7 +1666,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1678,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1691,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{17}
+	return file_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotHeader) GetToReplicaId() uint64 {
@@ -1676,7 +1739,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1751,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1764,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{18}
+	return file_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotChunk) GetToNodeId() uint64 {
@@ -1758,7 +1821,7 @@ type SnapshotChunkResponse struct {
 
 func (x *SnapshotChunkResponse) Reset() {
 	*x = SnapshotChunkResponse{}
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1833,7 @@ func (x *SnapshotChunkResponse) String() string {
 func (*SnapshotChunkResponse) ProtoMessage() {}
 
 func (x *SnapshotChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[19]
+	mi := &file_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1846,7 @@ func (x *SnapshotChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunkResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotChunkResponse) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{19}
+	return file_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotChunkResponse) GetSessionId() uint64 {
@@ -1812,7 +1875,7 @@ const file_replication_proto_rawDesc = "" +
 	"to_node_id\x18\x02 \x01(\x04R\btoNodeId\x12\x1c\n" +
 	"\tenvelopes\x18\x03 \x01(\fR\tenvelopes\x12#\n" +
 	"\ris_compressed\x18\x05 \x01(\bR\fisCompressed\x12+\n" +
-	"\x11highest_timestamp\x18\x06 \x01(\x04R\x10highestTimestampJ\x04\b\x04\x10\x05\"\x83\x04\n" +
+	"\x11highest_timestamp\x18\x06 \x01(\x04R\x10highestTimestampJ\x04\b\x04\x10\x05\"\xb5\x04\n" +
 	"\rPeerHeartbeat\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -1832,7 +1895,13 @@ const file_replication_proto_rawDesc = "" +
 	"\fis_link_slow\x18\v \x01(\bR\n" +
 	"isLinkSlow\x122\n" +
 	"\x15is_oracle_unreachable\x18\r \x01(\bR\x13isOracleUnreachable\x12+\n" +
-	"\x11highest_timestamp\x18\x14 \x01(\x04R\x10highestTimestampJ\x04\b\x0f\x10\x10\"\xc3\x02\n" +
+	"\x11highest_timestamp\x18\x14 \x01(\x04R\x10highestTimestamp\x120\n" +
+	"\n" +
+	"disk_space\x18\x1e \x01(\v2\x11.tessel.DiskSpaceR\tdiskSpaceJ\x04\b\x0f\x10\x10\"O\n" +
+	"\tDiskSpace\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x12#\n" +
+	"\rreserve_bytes\x18\x02 \x01(\x04R\freserveBytes\"\xc3\x02\n" +
 	"\x0eBarrierRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12\x1d\n" +
@@ -2003,55 +2072,57 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_replication_proto_goTypes = []any{
 	(AdminCommandKind)(0),         // 0: tessel.AdminCommandKind
 	(*RaftBatch)(nil),             // 1: tessel.RaftBatch
 	(*PeerHeartbeat)(nil),         // 2: tessel.PeerHeartbeat
-	(*BarrierRequest)(nil),        // 3: tessel.BarrierRequest
-	(*BarrierResponse)(nil),       // 4: tessel.BarrierResponse
-	(*LogPositionsRequest)(nil),   // 5: tessel.LogPositionsRequest
-	(*LogPositionsResponse)(nil),  // 6: tessel.LogPositionsResponse
-	(*LogPositionReport)(nil),     // 7: tessel.LogPositionReport
-	(*PendingMerge)(nil),          // 8: tessel.PendingMerge
-	(*RegionState)(nil),           // 9: tessel.RegionState
-	(*AppliedState)(nil),          // 10: tessel.AppliedState
-	(*VoteState)(nil),             // 11: tessel.VoteState
-	(*HostState)(nil),             // 12: tessel.HostState
-	(*RecoveryState)(nil),         // 13: tessel.RecoveryState
-	(*PendingIngestion)(nil),      // 14: tessel.PendingIngestion
-	(*AdminCommand)(nil),          // 15: tessel.AdminCommand
-	(*MergeCheckRequest)(nil),     // 16: tessel.MergeCheckRequest
-	(*MergeCheckResponse)(nil),    // 17: tessel.MergeCheckResponse
-	(*SnapshotHeader)(nil),        // 18: tessel.SnapshotHeader
-	(*SnapshotChunk)(nil),         // 19: tessel.SnapshotChunk
-	(*SnapshotChunkResponse)(nil), // 20: tessel.SnapshotChunkResponse
-	nil,                           // 21: tessel.LogPositionsResponse.PrefetchedEntry
-	(*RegionDescriptor)(nil),      // 22: tessel.RegionDescriptor
-	(*ReadFence)(nil),             // 23: tessel.ReadFence
+	(*DiskSpace)(nil),             // 3: tessel.DiskSpace
+	(*BarrierRequest)(nil),        // 4: tessel.BarrierRequest
+	(*BarrierResponse)(nil),       // 5: tessel.BarrierResponse
+	(*LogPositionsRequest)(nil),   // 6: tessel.LogPositionsRequest
+	(*LogPositionsResponse)(nil),  // 7: tessel.LogPositionsResponse
+	(*LogPositionReport)(nil),     // 8: tessel.LogPositionReport
+	(*PendingMerge)(nil),          // 9: tessel.PendingMerge
+	(*RegionState)(nil),           // 10: tessel.RegionState
+	(*AppliedState)(nil),          // 11: tessel.AppliedState
+	(*VoteState)(nil),             // 12: tessel.VoteState
+	(*HostState)(nil),             // 13: tessel.HostState
+	(*RecoveryState)(nil),         // 14: tessel.RecoveryState
+	(*PendingIngestion)(nil),      // 15: tessel.PendingIngestion
+	(*AdminCommand)(nil),          // 16: tessel.AdminCommand
+	(*MergeCheckRequest)(nil),     // 17: tessel.MergeCheckRequest
+	(*MergeCheckResponse)(nil),    // 18: tessel.MergeCheckResponse
+	(*SnapshotHeader)(nil),        // 19: tessel.SnapshotHeader
+	(*SnapshotChunk)(nil),         // 20: tessel.SnapshotChunk
+	(*SnapshotChunkResponse)(nil), // 21: tessel.SnapshotChunkResponse
+	nil,                           // 22: tessel.LogPositionsResponse.PrefetchedEntry
+	(*RegionDescriptor)(nil),      // 23: tessel.RegionDescriptor
+	(*ReadFence)(nil),             // 24: tessel.ReadFence
 }
 var file_replication_proto_depIdxs = []int32{
-	7,  // 0: tessel.LogPositionsResponse.reports:type_name -> tessel.LogPositionReport
-	21, // 1: tessel.LogPositionsResponse.prefetched:type_name -> tessel.LogPositionsResponse.PrefetchedEntry
-	22, // 2: tessel.LogPositionReport.region:type_name -> tessel.RegionDescriptor
-	22, // 3: tessel.LogPositionReport.pending_regions:type_name -> tessel.RegionDescriptor
-	22, // 4: tessel.RegionState.region:type_name -> tessel.RegionDescriptor
-	8,  // 5: tessel.RegionState.pending_merge:type_name -> tessel.PendingMerge
-	13, // 6: tessel.VoteState.recovery:type_name -> tessel.RecoveryState
-	0,  // 7: tessel.AdminCommand.kind:type_name -> tessel.AdminCommandKind
-	22, // 8: tessel.AdminCommand.regions:type_name -> tessel.RegionDescriptor
-	8,  // 9: tessel.AdminCommand.merge:type_name -> tessel.PendingMerge
-	23, // 10: tessel.AdminCommand.repair_fence:type_name -> tessel.ReadFence
-	8,  // 11: tessel.MergeCheckRequest.merge:type_name -> tessel.PendingMerge
-	9,  // 12: tessel.SnapshotHeader.state:type_name -> tessel.RegionState
-	10, // 13: tessel.SnapshotHeader.applied:type_name -> tessel.AppliedState
-	18, // 14: tessel.SnapshotChunk.header:type_name -> tessel.SnapshotHeader
-	7,  // 15: tessel.LogPositionsResponse.PrefetchedEntry.value:type_name -> tessel.LogPositionReport
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	3,  // 0: tessel.PeerHeartbeat.disk_space:type_name -> tessel.DiskSpace
+	8,  // 1: tessel.LogPositionsResponse.reports:type_name -> tessel.LogPositionReport
+	22, // 2: tessel.LogPositionsResponse.prefetched:type_name -> tessel.LogPositionsResponse.PrefetchedEntry
+	23, // 3: tessel.LogPositionReport.region:type_name -> tessel.RegionDescriptor
+	23, // 4: tessel.LogPositionReport.pending_regions:type_name -> tessel.RegionDescriptor
+	23, // 5: tessel.RegionState.region:type_name -> tessel.RegionDescriptor
+	9,  // 6: tessel.RegionState.pending_merge:type_name -> tessel.PendingMerge
+	14, // 7: tessel.VoteState.recovery:type_name -> tessel.RecoveryState
+	0,  // 8: tessel.AdminCommand.kind:type_name -> tessel.AdminCommandKind
+	23, // 9: tessel.AdminCommand.regions:type_name -> tessel.RegionDescriptor
+	9,  // 10: tessel.AdminCommand.merge:type_name -> tessel.PendingMerge
+	24, // 11: tessel.AdminCommand.repair_fence:type_name -> tessel.ReadFence
+	9,  // 12: tessel.MergeCheckRequest.merge:type_name -> tessel.PendingMerge
+	10, // 13: tessel.SnapshotHeader.state:type_name -> tessel.RegionState
+	11, // 14: tessel.SnapshotHeader.applied:type_name -> tessel.AppliedState
+	19, // 15: tessel.SnapshotChunk.header:type_name -> tessel.SnapshotHeader
+	8,  // 16: tessel.LogPositionsResponse.PrefetchedEntry.value:type_name -> tessel.LogPositionReport
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -2066,7 +2137,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -46,6 +46,8 @@ type Config struct {
 	// GetTimestamp returns an oracle timestamp issued after the call began. It may be nil if no
 	// proposal sets NeedsCommitTimestamp.
 	GetTimestamp func(context.Context) (protocol.Timestamp, error)
+	// GetDiskSpace, if not nil, returns what the heartbeats report, which may be nil. It must not block.
+	GetDiskSpace func() *protocol.DiskSpace
 	// AwaitLearner, if not nil, is called after a learner has installed a snapshot of more than one
 	// chunk. The learner does not become a voter, and so serves no reads, before it returns.
 	AwaitLearner func(ctx context.Context, span keys.Span)

@@ -87,6 +87,7 @@ func (h *Host) handleHeartbeat(heartbeat *protocol.PeerHeartbeat) {
 	}
 	p := h.peers.getPeer(protocol.NodeID(heartbeat.FromNodeId))
 	p.learnedAddress.Store(&heartbeat.FromAddress)
+	p.diskSpace.Store(heartbeat.DiskSpace)
 	h.disk.RaiseHighestTimestamp(protocol.Timestamp(heartbeat.HighestTimestamp))
 	output := dispatcher{host: h}
 	h.receiveEnvelopes(p, heartbeat.Envelopes, &output)
@@ -178,6 +179,7 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 			ExpectsHeartbeats:   sharesRegion,
 			Envelopes:           p.takeBackgroundEnvelopes(),
 			HighestTimestamp:    uint64(h.GetHighestTimestamp()),
+			DiskSpace:           h.GetDiskSpace(h.config.NodeID),
 			IsDiskSlow:          h.isDiskSlow(nil),
 			SendTime:            int64(time.Since(h.startTime)),
 			ClockOffset:         int64(clockOffset),

@@ -25,8 +25,9 @@ type peer struct {
 	nodeID protocol.NodeID
 	// regionCount is the number of local replicas that have a member on the node.
 	regionCount atomic.Int64
-	// learnedAddress comes from the node's heartbeats.
+	// learnedAddress and diskSpace come from the node's heartbeats.
 	learnedAddress atomic.Pointer[string]
+	diskSpace      atomic.Pointer[protocol.DiskSpace]
 	liveness       peerLiveness
 	barriers       batchRunner[barrierProbe]
 	catchUp        [catchUpPriorityCount]catchUpSender

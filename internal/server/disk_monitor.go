@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"tessel/internal/membership"
+	"tessel/internal/protocol"
 	"tessel/internal/storage"
 	"tessel/internal/timeutil"
 )
@@ -35,16 +36,31 @@ func (n *node) startDiskMonitor(ctx context.Context, engine *storage.Engine, con
 	isFullGauge := factory.NewGauge(prometheus.GaugeOpts{Name: "tessel_disk_full", Help: "1 while the free space is below --min-free-disk."})
 	n.measureDisk(conditions, isFullGauge)
 	n.tasks.Go(func() error {
-		for lastFlush := time.Now(); timeutil.SleepUntilTick(ctx, diskPollInterval); {
-			if n.measureDisk(conditions, isFullGauge); conditions.IsDiskFull.Load() && time.Since(lastFlush) >= fullDiskFlushInterval {
-				lastFlush = time.Now()
-				if _, err := engine.AsyncFlush(); err != nil {
-					return err
-				}
-			}
+		for timeutil.SleepUntilTick(ctx, diskPollInterval) {
+			n.measureDisk(conditions, isFullGauge)
+			engine.SetDiskFull(conditions.IsDiskFull.Load())
 		}
 		return nil
 	})
+	n.tasks.Go(func() error { return flushFullDisk(ctx, engine, conditions) })
+}
+
+// flushFullDisk waits for each flush. Those that wait for space would otherwise queue memtables until the engine stops all writes.
+func flushFullDisk(ctx context.Context, engine *storage.Engine, conditions *membership.Conditions) error {
+	for timeutil.Sleep(ctx, fullDiskFlushInterval) {
+		if !conditions.IsDiskFull.Load() {
+			continue
+		}
+		flushed, err := engine.AsyncFlush()
+		if err != nil {
+			return err
+		}
+		select {
+		case <-flushed:
+		case <-ctx.Done():
+		}
+	}
+	return nil
 }
 
 func getDefaultMinFreeBytes(usage vfs.DiskUsage) uint64 {
@@ -59,6 +75,7 @@ func (n *node) measureDisk(conditions *membership.Conditions, isFullGauge promet
 	}
 	conditions.DiskFreeBytes.Store(usage.AvailBytes)
 	minFreeBytes := cmp.Or(uint64(n.config.MinFreeDisk), getDefaultMinFreeBytes(usage))
+	n.diskSpace.Store(&protocol.DiskSpace{FreeBytes: usage.AvailBytes, ReserveBytes: min(minFreeBytes, getDefaultMinFreeBytes(usage))})
 	recoveryBytes := minFreeBytes + minFreeBytes/recoveryMarginDivisor
 	conditions.DiskReserveBytes.Store(max(conditions.DiskReserveBytes.Load(), recoveryBytes))
 	switch {

@@ -45,6 +45,8 @@ type node struct {
 	isReady       atomic.Bool
 	// isCatchingUp makes /ready fail although isReady is set.
 	isCatchingUp atomic.Bool
+	// diskSpace is nil until the disk monitor has a sample.
+	diskSpace atomic.Pointer[protocol.DiskSpace]
 	// member and prepareShutdown are set before isReady.
 	member          *membership.Member
 	prepareShutdown func(context.Context)

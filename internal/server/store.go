@@ -105,6 +105,7 @@ func startStore(ctx context.Context, node *node) error {
 			defer context.AfterFunc(ctx, cancel)()
 			return member.RecordCounter(callCtx)
 		},
+		GetDiskSpace:         node.diskSpace.Load,
 		MaxAppendBacklogSize: max(divisibleBytes/100*appendBacklogPercent, minAppendBacklogBytes),
 
 		IsCounterUnverified: joined.IsCounterUnverified,

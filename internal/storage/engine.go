@@ -70,6 +70,8 @@ type Config struct {
 	Collectors []func() pebble.BlockPropertyCollector
 	Logger     *slog.Logger
 	Hooks      Hooks
+	// StopWaiting, once it is closed, makes the writes that wait for disk space fail. It may be nil.
+	StopWaiting <-chan struct{}
 	// PrepareBackgroundThread, if not nil, is called on the goroutine of each flush and compaction, which ends with it.
 	PrepareBackgroundThread func()
 	// RunInBackground, if not nil, runs a task on a thread with the priority of those, and returns after it.
@@ -101,6 +103,7 @@ type Engine struct {
 	// RunInBackground is that of Config, and never nil. It is for long work that holds no lock of a request.
 	RunInBackground func(task func())
 	backlog         *backlog
+	isDiskFull      *atomic.Bool
 
 	lastIngestionNumber atomic.Uint64
 	// queuedIngestion is held by the ingestion that adds to Pebble's queue of memtables.
@@ -115,7 +118,7 @@ func (e *Engine) WaitBeforeSync() {
 }
 
 func newEventListener(logger *slog.Logger) *pebble.EventListener {
-	// On a full disk, Pebble repeats a failed flush thousands of times a second.
+	// Pebble repeats a failed flush thousands of times a second.
 	errorLimiter := &rate.Sometimes{Interval: time.Second}
 	return &pebble.EventListener{DataCorruption: exitOnCorruption, BackgroundError: func(err error) {
 		errorLimiter.Do(func() { logger.Error("a background job of the engine failed", "error", err) })
@@ -134,8 +137,9 @@ func Open(config Config) (*Engine, error) {
 	cacheSize := cmp.Or(config.CacheSize, defaultCacheSize)
 	memTableSize := min(max(cacheSize/8, minMemTableSize), maxMemTableSize)
 	memTableSize -= memTableSize / 100 * int64(crc32.ChecksumIEEE([]byte(config.NodeName))%maxMemTableSpreadPercent)
+	waitingFS, isDiskFull := newSpaceWaitingFS(config), new(atomic.Bool)
 	options := &pebble.Options{
-		FS:                          &checksumFS{FS: zeroFillingFS{config.FS}, directory: config.Directory},
+		FS:                          &checksumFS{FS: zeroFillingFS{waitingFS, isDiskFull}, directory: config.Directory},
 		Comparer:                    config.Comparer,
 		BlockPropertyCollectors:     config.Collectors,
 		Logger:                      Logger{config.Logger},
@@ -175,7 +179,7 @@ func Open(config Config) (*Engine, error) {
 	}
 	engine := &Engine{
 		DB: db, Options: options, Directory: config.Directory, Hooks: config.Hooks, RunInBackground: config.RunInBackground,
-		backlog: backlog, queuedIngestion: syncutil.NewSemaphore(1),
+		backlog: backlog, isDiskFull: isDiskFull, queuedIngestion: syncutil.NewSemaphore(1),
 	}
 	if engine.RunInBackground == nil {
 		engine.RunInBackground = func(task func()) { task() }
@@ -183,5 +187,6 @@ func Open(config Config) (*Engine, error) {
 	if err := engine.resetIngestionDirectory(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
+	waitingFS.isOpen.Store(true)
 	return engine, nil
 }

@@ -22,9 +22,9 @@ func (e *Engine) resetIngestionDirectory() error {
 }
 
 // CreateFile creates a file whose writes reach the disk in small steps, so that its sync does not delay that of the log.
-func CreateFile(fs vfs.FS, path string) (vfs.File, error) {
+func CreateFile(fs vfs.FS, path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	const writebackBytes = 512 << 10
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := fs.Create(path, category)
 	if err != nil {
 		return nil, err
 	}
@@ -242,7 +242,7 @@ func (e *Engine) overlapsMemTables(bounds []pebble.KeyRange) bool {
 
 // WriteFile creates and syncs a file with content.
 func WriteFile(fs vfs.FS, path string, content []byte) error {
-	file, err := CreateFile(fs, path)
+	file, err := CreateFile(fs, path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

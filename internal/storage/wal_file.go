@@ -1,6 +1,10 @@
 package storage
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // The sync of an append must also write the file's size and extents, which takes a commit of the file system's
 // journal. Pebble avoids that by reusing log files, but only after several memtables have filled, which takes a
@@ -12,24 +16,37 @@ const (
 	// zeroFillSize is the size in bytes of one extension. A sync of more than maxSmallSyncSize bytes causes none,
 	// because writing everything twice would cost more than it saves.
 	zeroFillSize, maxSmallSyncSize = 256 << 10, 32 << 10
-	// maxPreallocationSize bounds the extents that a log reserves, in bytes.
-	maxPreallocationSize = 16 << 20
+	// maxPreallocationSize bounds the extents that a log reserves, in bytes, and maxFullDiskPreallocationSize those on a nearly full disk.
+	maxPreallocationSize, maxFullDiskPreallocationSize = 16 << 20, 2 << 20
 )
 
 var zeros [zeroFillSize]byte
 
 // zeroFillingFS opens write-ahead logs as walFile.
-type zeroFillingFS struct{ vfs.FS }
+type zeroFillingFS struct {
+	vfs.FS
+	// isDiskFull ends the reuse of logs, each of which would keep the space of a full memtable.
+	isDiskFull *atomic.Bool
+}
+
+// SetDiskFull makes the next write-ahead logs take no more space than their records need, or ends that.
+func (e *Engine) SetDiskFull(isFull bool) { e.isDiskFull.Store(isFull) }
 
 func (fs zeroFillingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
 	if err != nil || category != walCategory {
 		return file, err
 	}
-	return &walFile{File: file}, nil
+	return &walFile{File: file, isDiskFull: fs.isDiskFull.Load()}, nil
 }
 
 func (fs zeroFillingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == walCategory && fs.isDiskFull.Load() {
+		if err := fs.Remove(oldName); err != nil {
+			return nil, err
+		}
+		return fs.Create(newName, category)
+	}
 	file, err := fs.FS.ReuseForWrite(oldName, newName, category)
 	if err != nil || category != walCategory {
 		return file, err
@@ -50,11 +67,14 @@ type walFile struct {
 	// syncedOffset <= writeOffset <= sizeBytes.
 	syncedOffset, writeOffset, sizeBytes int64
 	reservedBytes, preallocationSize     int64
+	isDiskFull                           bool
 }
 
 // Preallocate leaves it to Write, in smaller steps. Pebble asks for the size of a full memtable, also for a store's first, small logs.
 func (f *walFile) Preallocate(_, length int64) error {
-	f.preallocationSize = min(length, maxPreallocationSize)
+	if f.preallocationSize = min(length, maxPreallocationSize); f.isDiskFull {
+		f.preallocationSize = min(length, maxFullDiskPreallocationSize)
+	}
 	return nil
 }
 

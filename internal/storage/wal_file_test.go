@@ -50,3 +50,28 @@ func TestPowerLossKeepsSyncedWritesOfAZeroFilledLog(t *testing.T) {
 		require.NoError(t, engine.Close())
 	}
 }
+
+func TestFullDiskKeepsNoSpaceForLogs(t *testing.T) {
+	fs := vfs.NewMem()
+	engine, err := openTestEngine(fs)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, engine.Close()) }()
+	measureLargestLog := func(valueSize int) (sizeBytes int64) {
+		for i := range stopMemTableCount {
+			require.NoError(t, engine.Set(makeTestKey(i), make([]byte, valueSize), pebble.Sync))
+			require.NoError(t, engine.Flush())
+		}
+		names, err := fs.List(testDirectory)
+		require.NoError(t, err)
+		for _, name := range names {
+			if info, err := fs.Stat(fs.PathJoin(testDirectory, name)); err == nil && isLog(name) {
+				sizeBytes = max(sizeBytes, info.Size())
+			}
+		}
+		return sizeBytes
+	}
+	measureLargestLog(4 * zeroFillSize)
+	require.Greater(t, measureLargestLog(1), int64(4*zeroFillSize))
+	engine.SetDiskFull(true)
+	require.Less(t, measureLargestLog(1), int64(2*zeroFillSize))
+}

@@ -186,10 +186,10 @@ func (s *Store) preparePart(part *prewritePart) (err error) {
 		StartTs: header.StartTs, PrimaryKey: header.PrimaryKey, ExpiryTs: header.ExpiryTs, Priority: header.Priority, IsPartial: true,
 	}
 	part.data, part.refusals = nil, nil
-	isDiskFull := slices.ContainsFunc(part.region.Replicas, s.isDiskFull)
+	lacksDiskSpace := s.findRefusedMutations(part.region)
 	for i := part.from; i < part.to; i++ {
 		mutation := part.mutations.Get(i)
-		if status := part.findRefusal(i, &mutation, isDiskFull); status != mvcc.StatusOK {
+		if status := part.findRefusal(i, &mutation, lacksDiskSpace); status != mvcc.StatusOK {
 			if len(part.refusals) == 0 && i > part.from {
 				prewrite.Mutations = slices.Clone(part.mutations.GetEncoded(part.from, i))
 			}
@@ -215,10 +215,10 @@ func (s *Store) preparePart(part *prewritePart) (err error) {
 }
 
 // findRefusal returns the status of a mutation that the store's own state forbids, or mvcc.StatusOK.
-func (p *prewritePart) findRefusal(index int, mutation *mvcc.Mutation, isDiskFull bool) mvcc.Status {
+func (p *prewritePart) findRefusal(index int, mutation *mvcc.Mutation, lacksDiskSpace func(mvcc.Mutation) bool) mvcc.Status {
 	_, isRowLocked := slices.BinarySearch(p.rowLockedIndexes, index)
 	switch {
-	case isDiskFull && needsDiskSpace(mutation):
+	case lacksDiskSpace != nil && lacksDiskSpace(*mutation):
 		return mvcc.StatusDiskFull
 	case isRowLocked:
 		return mvcc.StatusRowLocked

@@ -125,6 +125,9 @@ func (s *Store) runCollectionJob(ctx context.Context, job collectionJob) {
 
 func (s *Store) collectRegion(ctx context.Context, region *protocol.RegionDescriptor, collection mvcc.Collection) error {
 	return s.rows.CollectGarbage(region.ID(), collection, func(collect *protocol.Collect) error {
+		if err := s.admitCollection(ctx, region, collect); err != nil {
+			return err
+		}
 		command := &protocol.Command{Operation: &protocol.Command_Collect{Collect: collect}}
 		err := s.runOwnCommands(ctx, newRegionCommand(region, command))
 		if err == nil && slices.ContainsFunc(collect.GetStorageKeys(), mvcc.IsOutcomeKey) {

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"runtime"
-	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
-	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 )
@@ -71,38 +69,12 @@ func visitInRuns(count int, getSizeBytes func(index int) int, visit func(index i
 func (s *Store) admitCommand(ctx context.Context, command *protocol.RegionCommand, slot *bulkSlot) (mvcc.Result, error) {
 	if command.GetCommand().GetPrewrite() == nil {
 		return mvcc.Result{}, nil
-	} else if key := s.findKeyWithoutDiskSpace(command); key != nil {
-		return mvcc.Result{Status: mvcc.StatusDiskFull, Key: key}, nil
+	} else if key, err := s.admitToDisks(ctx, command, slot); key != nil || err != nil {
+		return mvcc.Result{Status: mvcc.StatusDiskFull, Key: key}, err
 	}
 	prewrite := command.GetCommand().GetPrewrite()
 	prewrite.CheckedIndex = 0
 	s.outcomes.Record(command.GetEarlierOutcomes()...)
 	s.loads.recordPrewrite(prewrite, entryLoad)
 	return s.concurrency.WaitForPrewrite(ctx, protocol.RegionID(command.GetRegionId()), prewrite, slot.release)
-}
-
-// needsDiskSpace is false for deletions and changes of the catalog, because they free space.
-func needsDiskSpace(mutation *mvcc.Mutation) bool {
-	return mutation.Kind != mvcc.KindDelete && mutation.Kind != mvcc.KindLock && keys.DecodeTableID(mutation.Key) >= keys.FirstUserTableID
-}
-
-// findKeyWithoutDiskSpace returns the first row that a prewrite would store although the disk of one of the
-// region's replicas is full, or nil.
-func (s *Store) findKeyWithoutDiskSpace(command *protocol.RegionCommand) keys.Key {
-	replica := s.host.GetReplica(protocol.RegionID(command.GetRegionId()))
-	if replica == nil || !slices.ContainsFunc(replica.Region().GetReplicas(), s.isDiskFull) {
-		return nil
-	}
-	mutations, _ := mvcc.ParseMutationList(command.GetCommand().GetPrewrite().GetMutations()) // WaitForPrewrite refuses a malformed list.
-	for i := range mutations.Len() {
-		if mutation := mutations.Get(i); needsDiskSpace(&mutation) {
-			return mutation.Key
-		}
-	}
-	return nil
-}
-
-func (s *Store) isDiskFull(replica *protocol.Replica) bool {
-	node := s.meta.FindStore(replica.Node())
-	return node.GetIsDiskFull() && node.IsLive
 }

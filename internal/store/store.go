@@ -50,7 +50,8 @@ type Config struct {
 	PrepareSoleWorker    func()
 	SnapshotRate         int
 	MaxAppendBacklogSize int64
-	// AwaitLearner is that of replication.Config. It, Observer and Registerer may be nil.
+	// GetDiskSpace and AwaitLearner are those of replication.Config. They, Observer and Registerer may be nil.
+	GetDiskSpace func() *protocol.DiskSpace
 	AwaitLearner func(ctx context.Context, span keys.Span)
 	Observer     mvcc.Observer
 	Registerer   prometheus.Registerer
@@ -63,6 +64,7 @@ type Store struct {
 	engine             *storage.Engine
 	bulkSlots          syncutil.Semaphore
 	lockMemory         lockMemory
+	diskSpace          diskSpaceLimiter
 	patchLimiter       patchLimiter
 	memory             *admission.MemoryPool
 	rows               *mvcc.Engine
@@ -165,6 +167,7 @@ func Open(config Config) (*Store, error) {
 		SaveRows: func(region *protocol.RegionDescriptor) (string, error) {
 			return salvage.SaveRows(config.Engine, rows, region)
 		},
+		GetDiskSpace:         config.GetDiskSpace,
 		MaxAppendBacklogSize: config.MaxAppendBacklogSize,
 
 		GetTimestamp: config.Meta.GetTimestamp,
@@ -181,6 +184,7 @@ func Open(config Config) (*Store, error) {
 		engine:             config.Engine,
 		bulkSlots:          newBulkSlots(),
 		lockMemory:         lockMemory{limitBytes: config.LockMemoryLimit},
+		diskSpace:          diskSpaceLimiter{getDiskSpace: host.GetDiskSpace},
 		memory:             config.Memory,
 		rows:               rows,
 		meta:               config.Meta,

@@ -159,7 +159,7 @@ func (s *Stager) StageRecord(session *Session, spanIndex uint64, key, value []by
 		}
 		engine := s.engine
 		name := fmt.Sprintf("%d-%d.sst", session.ID, len(session.fileNames))
-		file, err := storage.CreateFile(engine.Options.FS, s.getPath(name))
+		file, err := storage.CreateFile(engine.Options.FS, s.getPath(name), storage.DiscardableCategory)
 		if err != nil {
 			return err
 		}
