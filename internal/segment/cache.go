@@ -86,23 +86,13 @@ func (l *layer) sumResidentBytes() (size int64) {
 }
 
 func (s *Store) getFreeBytes() int64 {
-	return s.config.MemoryLimit - s.baseBytes.Load() - s.overlayBytes.Load() - s.dictionaryBytes.Load() - s.bufferBytes.Load() - s.results.sizeBytes.Load()
+	return s.config.MemoryLimit - s.baseBytes.Load() - s.overlayBytes.Load() - s.dictionaries.usedBytes.Load() - s.bufferBytes.Load() - s.results.sizeBytes.Load()
 }
 
 func (s *Store) getReserveBytes() int64 { return s.config.MemoryLimit / 100 * reservePercent }
 
 func (s *Store) hasRoomFor(sizeBytes int) bool {
 	return s.getFreeBytes() >= int64(sizeBytes)+s.getReserveBytes()
-}
-
-func (s *Store) measureDictionaries() {
-	var sizeBytes int64
-	for _, t := range s.listTables() {
-		for i := range t.columns {
-			sizeBytes += t.columns[i].dictionary.sizeBytes.Load()
-		}
-	}
-	s.dictionaryBytes.Store(sizeBytes)
 }
 
 // admitColumn keeps a copy of c, a column of l with all blocks loaded, in memory.

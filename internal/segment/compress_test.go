@@ -28,7 +28,7 @@ var valueGenerators = []valueGenerator{
 
 func encodeVector(values *vector.Vector) loadedColumn {
 	c := new(column)
-	new(columnEncoder).encode(c, values, new(sharedDictionary))
+	new(columnEncoder).encode(c, values, &sharedDictionary{budget: &dictionaryBudget{limitBytes: 2 * maxSharedBytes}})
 	loaded, _ := c.getResident()
 	return loaded
 }

@@ -69,7 +69,7 @@ func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
 		s.forceLargestRebuilds()
 		runWorkers(ctx, getBackgroundWorkerCount(), s.queue.takeAll(), (*worker).maintainSegment)
 		s.closeIdleTables()
-		s.measureDictionaries()
+		s.maintainDictionaries()
 		s.evictExcess()
 		s.evictIdleColumns()
 		return nil

@@ -25,7 +25,7 @@ func newMetrics(s *Store) metrics {
 	}
 	addGauge("base_bytes", "Memory of the segments' bases and deltas.", &s.baseBytes)
 	addGauge("overlay_bytes", "Estimated memory of the segments' overlays.", &s.overlayBytes)
-	addGauge("dictionary_bytes", "Estimated memory of the table-wide dictionaries.", &s.dictionaryBytes)
+	addGauge("dictionary_bytes", "Estimated memory of the table-wide dictionaries.", &s.dictionaries.usedBytes)
 	addGauge("buffer_bytes", "Memory of the blocks that are being read from files, and of builds.", &s.bufferBytes)
 	addGauge("result_bytes", "Memory of the cached partial results.", &s.results.sizeBytes)
 	addGauge("file_bytes", "Size of the segments' files.", &s.fileBytes)

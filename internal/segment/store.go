@@ -99,8 +99,7 @@ type Store struct {
 	baseBytes, overlayBytes atomic.Int64
 	// fixedBytes is the part of baseBytes that cannot be evicted, and fileBytes the size of the files.
 	fixedBytes, fileBytes atomic.Int64
-	// dictionaryBytes is the memory of the shared dictionaries at the last maintenance.
-	dictionaryBytes atomic.Int64
+	dictionaries          dictionaryBudget
 	// bufferBytes is the memory of the blocks that readers hold, and an estimate of that of the running builds and rebuilds.
 	bufferBytes atomic.Int64
 	// reuseInterval is the shortest time between two reads of a column that did not fit in memory, since the last eviction.
@@ -123,9 +122,11 @@ func OpenStore(config Config) (*Store, error) {
 	s.clock.Store(int64(initialClock))
 	s.reuseInterval.Store(noReuseInterval)
 	s.currentGeneration.Store(new(fileGeneration))
+	s.dictionaries.limitBytes, s.dictionaries.isRestoring = max(config.MemoryLimit/100*dictionaryPercent, minDictionaryLimit), true
 	if err := s.restoreSegments(); err != nil {
 		return nil, fmt.Errorf("restore the column segments in %s: %w", config.Directory, err)
 	}
+	s.dictionaries.isRestoring = false
 	for _, t := range s.listTables() {
 		if !canHaveSegments(t.definition) {
 			t.close()
@@ -174,8 +175,23 @@ func (s *Store) adoptLayout(definition *schema.Table) *Table {
 		}
 		old.close()
 	}
-	t := s.newTable(definition)
+	t := s.addTableLocked(definition)
 	t.lastUse.refresh(s)
+	return t
+}
+
+// resetTable replaces t by a table without segments and dictionaries, unless it is closed.
+func (s *Store) resetTable(t *Table) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !t.isClosed.Load() {
+		t.close()
+		s.addTableLocked(t.definition).lastUse.Store(t.lastUse.Load())
+	}
+}
+
+func (s *Store) addTableLocked(definition *schema.Table) *Table {
+	t := s.newTable(definition)
 	_, t.firstSequence = s.journal.getBounds()
 	s.tables[definition.ID] = t
 	s.isCheckpointDue.Store(true)

@@ -46,6 +46,9 @@ func (s *Store) newTable(definition *schema.Table) *Table {
 		store: s, definition: definition, codec: rowcodec.New(definition), keyPrefix: keys.TablePrefix(definition.ID),
 		columns: make([]tableColumn, len(definition.Columns)),
 	}
+	for i := range t.columns {
+		t.columns[i].dictionary.budget = &s.dictionaries
+	}
 	t.gaps.add(keys.FullSpan())
 	return t
 }
