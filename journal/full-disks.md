@@ -1,0 +1,27 @@
+# Deletions and writes on a full disk
+
+## Problem
+
+The remedy for a full disk is to delete rows, but a deletion writes a version, and its collection two tombstones. One statement could take the whole reserve,
+and a write without space ended the store ([K1046](bugs/K1046.md), [K294](bugs/K294.md)).
+
+## Limits
+
+| Option | Outcome |
+| --- | --- |
+| A second flag in meta's directory | Not built. It arrives after a second or more, in which a bulk write passes a reserve of 100 MiB. |
+| The free space in the heartbeats between stores, and a rate in proportion to what is left (chosen) | With a reserve of 100 MiB, a statement of 250 MB stopped at 43 to 46 MiB free, for a limit of 50. |
+| One limit for all deletions | Not built. The first refused statement would leave no space for a smaller one, nor for the collection of its own rows. |
+
+The first version refused every later statement of 100,000 rows for the 150 s of the run. Pebble keeps up to seven old logs for reuse, and each had grown to the size of a memtable.
+A full disk now replaces them, and preallocates 2 MiB instead of 16. With a retention of 20 s, statements of 50,000 to 100,000 rows then succeeded, with pauses of 10 s after each refusal,
+and the stores took inserts again within two minutes. Compactions briefly took the disk down to 3 MiB.
+
+A disk of 8 MiB, as in one test, goes from above its minimum to below a quarter of it with one flush. So the limits allow for 1 MiB.
+
+## Waiting instead of exiting
+
+This was once rejected on paper, because a failed sync cannot be repeated, and a stalled majority serves nothing either. Both hold. But a write that finds no space can be repeated, and
+the replicas of a region fill up together: after their exit, each needs space to start, and something that starts it. A store that waits keeps serving until its log needs a new block, and continues by itself.
+
+Compactions and snapshots fail instead, since the removal of their files is what frees the space. Pebble starts a failed compaction again at once, so the next one waits 5 s.
