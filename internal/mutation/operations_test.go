@@ -58,7 +58,7 @@ var operationMutations = []mutation{
 		"2*len(remaining) <= voterCount", "2*len(remaining) < voterCount-1", "integration/operations Drain",
 	},
 	{
-		"full disk refuses deletions", "store/prewrite_checks.go",
+		"full disk refuses deletions", "store/disk_space.go",
 		"mutation.Kind != mvcc.KindDelete && ", "", "integration/operations FullDisk",
 	},
 	{
