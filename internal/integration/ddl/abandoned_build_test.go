@@ -69,7 +69,7 @@ func TestCanceledSetNotNullLeavesNoCheckAfterConcurrentOne(t *testing.T) {
 		f.Second.Run("ALTER TABLE payments ALTER amount SET NOT NULL")
 		canceledCtx, cancel := context.WithCancel(t.Context())
 		cancel()
-		require.NoError(t, (&ddl.Builder{Catalog: definitions, Transactions: f.Transactions}).BuildOnline(canceledCtx, pending))
+		require.NoError(t, (&ddl.Builder{Catalog: definitions, Transactions: f.Transactions}).BuildOnline(canceledCtx, pending, definitions.BeginLossCheck()))
 		f.Second.RequireResult(harness.CountUnfinished, "0")
 		f.Second.RequireError("INSERT INTO payments VALUES (2, NULL)", sqlerror.NotNullViolation)
 	})

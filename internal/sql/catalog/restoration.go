@@ -37,8 +37,8 @@ type Restoration struct {
 	recordKey  keys.Key
 	hold       metaclient.Hold
 	record     restorationRecord
-	// startEpoch is that of the last abandonment before the reservation of the new IDs.
-	startEpoch uint64
+	// lossCheck precedes the reservation of the new IDs.
+	lossCheck LossCheck
 }
 
 // restorationRecord is a value of restorationsTableID. Publication and abandonment both delete it, so only one happens.
@@ -59,14 +59,14 @@ func (c *Catalog) BeginRestoration(ctx context.Context, image *Image, hasChanges
 		return nil, err
 	}
 	// The first new ID names the record.
-	oldIDs, startEpoch := image.listIDs(), c.meta.GetAbandonmentLog().GetLastEpoch()
+	oldIDs, lossCheck := image.listIDs(), c.BeginLossCheck()
 	recordID, err := c.reserveIDs(ctx, uint64(1+len(oldIDs)))
 	if err != nil {
 		return nil, err
 	}
 	r := &Restoration{
 		catalog: c, image: image, newIDs: map[keys.TableID]keys.TableID{publicSchemaID: publicSchemaID},
-		recordKey: newSystemKey(restorationsTableID, recordID), startEpoch: startEpoch,
+		recordKey: newSystemKey(restorationsTableID, recordID), lossCheck: lossCheck,
 	}
 	for i, id := range oldIDs {
 		r.newIDs[id] = recordID + 1 + keys.TableID(i)
@@ -170,8 +170,8 @@ func (r *Restoration) Publish(ctx context.Context, incompleteIDs []keys.TableID,
 		}
 	}()
 	return r.catalog.RunChange(ctx, func(ctx context.Context, editor *Editor) (err error) {
-		if findDataLoss(editor.abandonmentLog, r.startEpoch, func() []keys.TableID { return r.record.StorageIDs }) != nil {
-			return sqlerror.New(sqlerror.TransactionRollback, "the restore may have lost rows when a node was abandoned").WithHint("Run it again.")
+		if err := r.lossCheck.CheckStorage("restore", func() []keys.TableID { return r.record.StorageIDs }); err != nil {
+			return err
 		}
 		if record, err := editor.transaction.Get(ctx, r.recordKey); err != nil {
 			return err

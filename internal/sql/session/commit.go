@@ -33,11 +33,11 @@ func (s *Session) commit(ctx context.Context) error {
 	if hasStatementFailed {
 		return err
 	}
-	snapshot, loadedIDs := t.snapshot, t.loadedIDs
+	snapshot, loadedIDs, lossCheck := t.snapshot, t.loadedIDs, t.lossCheck
 	if err == nil && snapshot.HasUncommittedChanges() {
 		// The build decides the outcome, and with it that of the settings and the end of the advisory locks.
 		t.releaseSnapshot()
-		err = s.buildCommitted(ctx, snapshot)
+		err = s.buildCommitted(ctx, snapshot, lossCheck)
 	}
 	s.endTransaction(err == nil)
 	_ = s.engine.config.Gate.Wait(ctx, admission.GateResponse) // A cancellation must not replace the commit's result.
@@ -101,14 +101,13 @@ func (s *Session) commitRows(ctx context.Context) (protocol.Timestamp, error) {
 	if err := s.waitForUsedTables(ctx); err != nil {
 		return 0, err
 	}
+	lossCheck := t.lossCheck
 	return t.buffer.Transaction.Commit(ctx, func(ctx context.Context, oracleCommitTS protocol.Timestamp) error {
 		if err := advisoryLocks.CheckCommit(ctx, oracleCommitTS); err != nil {
 			return err
 		}
-		for _, table := range used.Written {
-			if err := definitions.CheckTableIntact(table.Table); err != nil {
-				return err
-			}
+		if err := lossCheck.CheckCommit(snapshot, used.Written); err != nil {
+			return err
 		}
 		if err := s.engine.config.TableLocks.CheckCommit(ctx, used, oracleCommitTS); err != nil || !isProvisional {
 			return err

@@ -17,14 +17,21 @@ import (
 // Otherwise nothing may commit before the build has succeeded, so it runs first, under the lock on the table.
 
 // commitChange commits a transaction that has changed the catalog. It conflicts with every change
-// after its last rebase, so the tables that it has written need no check. After a failure, its rerun finds the tables locked.
+// after its last rebase, so the definitions of the tables that it has written need no check. After a failure, its rerun finds the tables locked.
 func (s *Session) commitChange(ctx context.Context) (commitTS protocol.Timestamp, err error) {
 	t, definitions := &s.transaction, s.engine.config.Catalog
 	if err = s.prepareChange(ctx); err == nil {
 		err = s.tableLocks.PrepareCommit(t.buffer.Transaction)
 	}
 	if err == nil {
-		commitTS, err = t.buffer.Transaction.Commit(ctx, s.advisoryLocks.CheckCommit)
+		// The check may run on another goroutine, also after a canceled Commit has returned.
+		advisoryLocks, lossCheck, snapshot, writtenTables := s.advisoryLocks, t.lossCheck, t.snapshot, t.writtenTables
+		commitTS, err = t.buffer.Transaction.Commit(ctx, func(ctx context.Context, oracleCommitTS protocol.Timestamp) error {
+			if err := advisoryLocks.CheckCommit(ctx, oracleCommitTS); err != nil {
+				return err
+			}
+			return lossCheck.CheckCommit(snapshot, writtenTables)
+		})
 		s.recordTemporarySchema(commitTS, err)
 	}
 	if err == nil {
@@ -104,7 +111,7 @@ func (s *Session) rebaseBeforeCommit(ctx context.Context) error {
 
 // buildCommitted builds the indexes and constraints that the committed changes of snapshot have left pending, which are those of one table.
 // It fails only if it has undone all of those changes, or with 40003.
-func (s *Session) buildCommitted(ctx context.Context, snapshot *catalog.Snapshot) error {
+func (s *Session) buildCommitted(ctx context.Context, snapshot *catalog.Snapshot, lossCheck catalog.LossCheck) error {
 	all := ddl.ListPending(snapshot)
 	if len(all) == 0 {
 		return nil
@@ -113,7 +120,7 @@ func (s *Session) buildCommitted(ctx context.Context, snapshot *catalog.Snapshot
 	// The other transaction may wait for one of these locks, and a deadlock would undo the build.
 	builder.BeforeWait = sync.OnceFunc(func() { s.advisoryLocks.ReleaseTransactionLocks(0) })
 	if !all[0].IsOnlyReferencedKey() {
-		return builder.BuildOnline(ctx, all[0])
+		return builder.BuildOnline(ctx, all[0], lossCheck)
 	}
 	if err := builder.BuildReferencedKey(ctx, all[0]); err != nil {
 		s.engine.config.Logger.Info("the index of a referenced key will be built in the background", "table", all[0].Relation.FormatName(), "error", err)

@@ -66,6 +66,8 @@ type attempt struct {
 	writtenTables []*catalog.Relation
 	// unwrittenCopies has the tables whose key prefixes nothing but their rewrites has written.
 	unwrittenCopies []*catalog.Relation
+	// lossCheck begins with the snapshot.
+	lossCheck catalog.LossCheck
 	// newConstraints has those that the transaction has added to tables with older rows, even if it has removed them since.
 	newConstraints []*ddl.NewConstraints
 	// tableReads must have the same data when the transaction commits. See recordRewrite for rewrittenIDs.
@@ -240,7 +242,7 @@ func (s *Session) adoptTransaction(ctx context.Context, opened *txn.Transaction)
 		return err
 	}
 	opened.ProcessID, opened.CheckLockTS = s.key.ProcessID, s.checkDefinitionsAt
-	s.transaction.buffer = dml.NewBuffer(opened, &s.writeResources)
+	s.transaction.buffer, s.transaction.lossCheck = dml.NewBuffer(opened, &s.writeResources), s.engine.config.Catalog.BeginLossCheck()
 	s.transaction.snapshot, s.lastReadTS = snapshot, opened.ReadTS()
 	return nil
 }

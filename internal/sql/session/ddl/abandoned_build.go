@@ -32,7 +32,7 @@ func (b *Builder) EndAbandonedBuilds(ctx context.Context, logger *slog.Logger) {
 	defer builds.Wait()
 	finish := func(pending Pending) {
 		builds.Go(func() {
-			if err := b.buildCommitted(ctx, pending, 0, b.publishUnderLock); err != nil && ctx.Err() == nil {
+			if err := b.buildCommitted(ctx, pending, b.Catalog.BeginLossCheck(), 0, b.publishUnderLock); err != nil && ctx.Err() == nil {
 				logger.Warn("building the index of a referenced key failed and will be repeated", "table", pending.Relation.FormatName(), "error", err)
 			}
 		})

@@ -88,9 +88,9 @@ func (b *Builder) BuildInTransaction(ctx context.Context, transaction *txn.Trans
 	return pending.publish(ctx, editor)
 }
 
-// BuildOnline builds pending, which has committed. After a failure, it tries to remove it.
-func (b *Builder) BuildOnline(ctx context.Context, pending Pending) error {
-	err := b.buildCommitted(ctx, pending, catalog.BuildHeartbeatInterval, b.publishUnderLock)
+// BuildOnline builds pending, which the transaction with lossCheck has committed. After a failure, it tries to remove it.
+func (b *Builder) BuildOnline(ctx context.Context, pending Pending, lossCheck catalog.LossCheck) error {
+	err := b.buildCommitted(ctx, pending, lossCheck, catalog.BuildHeartbeatInterval, b.publishUnderLock)
 	if err == nil {
 		return nil
 	}
@@ -115,13 +115,13 @@ func (b *Builder) BuildOnline(ctx context.Context, pending Pending) error {
 
 // BuildReferencedKey is BuildOnline if pending.IsOnlyReferencedKey. A failure leaves the index to EndAbandonedBuilds.
 func (b *Builder) BuildReferencedKey(ctx context.Context, pending Pending) error {
-	return b.buildCommitted(ctx, pending, catalog.BuildHeartbeatInterval, b.publishUnderLock)
+	return b.buildCommitted(ctx, pending, b.Catalog.BeginLossCheck(), catalog.BuildHeartbeatInterval, b.publishUnderLock)
 }
 
 // FinishBuild builds pending, which another statement has committed and may still be building. A failure leaves it as it is.
 func (b *Builder) FinishBuild(ctx context.Context, pending Pending) error {
-	return txn.HideUnknownOutcome(b.buildCommitted(ctx, pending, 0, func(ctx context.Context, pending Pending) error {
-		return b.Catalog.RunChange(ctx, pending.publish) // The session may hold table locks.
+	return txn.HideUnknownOutcome(b.buildCommitted(ctx, pending, b.Catalog.BeginLossCheck(), 0, func(ctx context.Context, _ Pending, publish editFunc) error {
+		return b.Catalog.RunChange(ctx, publish) // The session may hold table locks.
 	}))
 }
 
@@ -142,12 +142,17 @@ func (b *Builder) FinishReferencedKeys(ctx context.Context, earlier *catalog.Sna
 }
 
 // publishUnderLock lets the open writers of the table commit first. The caller must hold no table lock.
-func (b *Builder) publishUnderLock(ctx context.Context, pending Pending) error {
-	return b.TableLocks.RunChange(ctx, b.ProcessID, tablelock.WaitLimit{Timeout: b.LockTimeout, BeforeSleep: b.BeforeWait}, pending.publish, pending.Relation)
+func (b *Builder) publishUnderLock(ctx context.Context, pending Pending, publish editFunc) error {
+	return b.TableLocks.RunChange(ctx, b.ProcessID, tablelock.WaitLimit{Timeout: b.LockTimeout, BeforeSleep: b.BeforeWait}, publish, pending.Relation)
 }
 
-// buildCommitted builds pending, and then calls publish. Its first heartbeat follows heartbeatDelay.
-func (b *Builder) buildCommitted(ctx context.Context, pending Pending, heartbeatDelay time.Duration, publish func(context.Context, Pending) error) error {
+// editFunc is one attempt at a change of the catalog.
+type editFunc = func(context.Context, *catalog.Editor) error
+
+// buildCommitted builds pending, and then has runChange commit its publication. Its first heartbeat follows heartbeatDelay.
+func (b *Builder) buildCommitted(
+	ctx context.Context, pending Pending, lossCheck catalog.LossCheck, heartbeatDelay time.Duration, runChange func(context.Context, Pending, editFunc) error,
+) error {
 	var heartbeats sync.WaitGroup
 	defer heartbeats.Wait()
 	ctx, stopHeartbeats := context.WithCancel(ctx)
@@ -164,7 +169,12 @@ func (b *Builder) buildCommitted(ctx context.Context, pending Pending, heartbeat
 			return err
 		}
 	}
-	return publish(ctx, pending)
+	return runChange(ctx, pending, func(ctx context.Context, editor *catalog.Editor) error {
+		if err := lossCheck.CheckStorage("build", pending.Relation.Table.ListStorageIDs); err != nil {
+			return err
+		}
+		return pending.publish(ctx, editor)
+	})
 }
 
 // runTransaction commits what body writes, in one attempt.
