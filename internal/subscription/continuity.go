@@ -79,7 +79,8 @@ func checkNotEmptied(state catalog.SourceTable, local *catalog.Relation) *sqlerr
 	if local == nil || state.LocalID == 0 || local.ID == state.LocalID && (!local.IsTruncatedByClient || local.TruncateCount <= state.LocalTruncateCount) {
 		return nil
 	}
-	return NewGapError(pgx.Identifier{local.Schema, local.Name}.Sanitize(), "the rows that TRUNCATE or DROP TABLE has removed here")
+	gap := NewGapError(pgx.Identifier{local.Schema, local.Name}.Sanitize(), "the rows that TRUNCATE or DROP TABLE has removed here")
+	return gap.WithHint("%s If the subscription is running, DISABLE it before the TRUNCATE, and ENABLE it afterwards.", gap.Hint)
 }
 
 // CheckFollowable is checkNotEmptied, unless published, which may be nil, lacks an action: a TRUNCATE may then be how the table here follows it.

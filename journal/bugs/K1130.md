@@ -9,5 +9,5 @@ Status: fixed
 - **Rejected:** Stopping at every new file: each `VACUUM FULL` would need a new copy. An event trigger: it needs a superuser on the publisher. The exact snapshot of a temporary slot: its creation waits for every open transaction, which deadlocks if the subscription is a synchronous standby.
 - **Cost:** After a `TRUNCATE`, a rewrite, or a `VACUUM FULL` that keeps no older row, both sides read the leaf once, and three times before a stop. The stream waits for those reads: 500,000 rows took 1.9 s, in one run on shared cores. If a synchronous standby delays some writers of the table while others commit asynchronously, no snapshot may fit until they pause. Rows that exist only here then stop it.
 - **Second fix:** In 0.5.0 a snapshot could lack the omitted change until the comparison ended, and for good after its stop. The table is now listed as an incomplete copy before any later transaction commits, and until its rows are found equal. If the guard learns of it inside an open transaction, which may hold the catalog, the epoch restarts.
-- **Cost of that:** Two catalog changes for each comparison, also after a streamed `TRUNCATE` of a table that no publication names. Queries of the table wait for it, and fail after 5 s, so a subscription that is far behind refuses them until it has caught up. The catalog has no LSN that would narrow this.
+- **Cost of that:** Two catalog changes for each comparison, also after a streamed `TRUNCATE` of a table that no publication names. Queries of the table wait for it (the longest of each of ten truncations with 1,000 new rows: 54 to 226 ms, on a busy machine), and fail after 5 s, so a subscription that is far behind refuses them until it has caught up. The catalog has no LSN that would narrow this.
 - **Test:** `replaced_file_test.go` in `internal/integration/subscription`, whose PostgreSQL now runs autovacuum; `TestTableCannotBeReadUntilItsComparisonSucceeds` there.

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"tessel/internal/integration/harness"
 )
 
 // migration has steps for the table "entries". Each is "source: SQL", "target: SQL", "both: SQL", "apply", "DISABLE" or "ENABLE".
@@ -100,6 +102,21 @@ func TestTruncationHereIsFollowedByACopy(t *testing.T) {
 		{name: "insert before REFRESH", publication: namedEntries, steps: []string{"target: TRUNCATE entries", insertSecond, "apply", "REFRESH PUBLICATION"}},
 		{name: "dropped and created", publication: namedEntries, gap: "has removed here", steps: []string{"target: DROP TABLE entries; " + plainEntries, insertSecond}},
 	})
+}
+
+func TestBatchThatHasWaitedForATruncationCommitsNoRow(t *testing.T) {
+	f := startFixture(t, plainEntries)
+	f.source.Run(firstEntry)
+	f.target.Run(f.formatCreate("all_tables"))
+	f.requireEqualTables("entries")
+	operator := harness.Client{Conn: f.Connect("gateway-1"), T: t}
+	operator.Run("BEGIN; TRUNCATE entries")
+	f.source.Run("INSERT INTO entries VALUES (2, 2, 2)")
+	f.waitForResult("SELECT count(*) > 0 FROM pg_stat_activity WHERE application_name = 'subscription follower' AND state = 'active' AND query ~ '^(COPY|COMMIT)'")
+	operator.Run("COMMIT")
+	f.requireStop("has removed here")
+	f.target.Run("ALTER SUBSCRIPTION follower REFRESH PUBLICATION")
+	f.requireEqualTables("entries")
 }
 
 const (

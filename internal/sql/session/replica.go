@@ -112,6 +112,9 @@ func (r *Replica) Run(sql string, copyData io.Reader) (rowCount int64, err error
 	return result.rowCount, r.stageIfLarge()
 }
 
+// GetSnapshot returns the catalog of the open transaction's last statement.
+func (r *Replica) GetSnapshot() *catalog.Snapshot { return r.session.transaction.snapshot }
+
 // HasRow reports whether a query has a result.
 func (r *Replica) HasRow(sql string) (bool, error) {
 	rowCount, err := r.Run(sql, nil)

@@ -298,8 +298,7 @@ func (a *applier) addChanges(ctx context.Context, relation *pglogrepl.RelationMe
 	if err != nil {
 		return nil, err
 	}
-	local, state := snapshot.Lookup(relation.Namespace, relation.RelationName), a.guard.states[relation.RelationID]
-	isMissing := local == nil
+	isMissing := snapshot.Lookup(relation.Namespace, relation.RelationName) == nil
 	// This transaction may drop the table, and have been invisible at the last check.
 	if isMissing && a.guard.listing.FindTable(relation.RelationID) != nil {
 		if err := a.guard.waitUntilVisible(ctx, a.recentIDs...); err != nil {
@@ -308,12 +307,10 @@ func (a *applier) addChanges(ctx context.Context, relation *pglogrepl.RelationMe
 			return nil, err
 		}
 	}
-	published := a.guard.listing.FindTable(relation.RelationID)
+	published, state := a.guard.listing.FindTable(relation.RelationID), a.guard.states[relation.RelationID]
 	if published == nil && isMissing {
 		return nil, nil
 	} else if gap := subscription.CheckTarget(snapshot, state.LocalID, relation.Namespace, relation.RelationName); gap != nil {
-		return nil, gap
-	} else if gap := subscription.CheckFollowable(state, local, published); gap != nil {
 		return nil, gap
 	} else if err := subscription.CheckColumnOrder(snapshot, state, relation); err != nil {
 		return nil, err
@@ -324,6 +321,12 @@ func (a *applier) addChanges(ctx context.Context, relation *pglogrepl.RelationMe
 		return nil, mismatch.WithHint("%s %s", mismatch.Hint, subscription.FormatCopyHint(formatRelationName(relation)))
 	}
 	changes.hasPartialOldRows, changes.hasUnpublishedKey = a.hasPartialOldRows[relation.RelationID], published != nil && published.HasUnpublishedKey
+	changes.checkTable = func(written *catalog.Snapshot) error {
+		if gap := subscription.CheckFollowable(state, written.Lookup(relation.Namespace, relation.RelationName), published); gap != nil {
+			return gap
+		}
+		return nil
+	}
 	if published != nil {
 		changes.setMissingValues(snapshot, published.MapMissingValues(state))
 	}

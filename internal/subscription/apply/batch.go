@@ -70,6 +70,8 @@ func (b *batch) write(lists []changeList) error {
 			return err
 		} else if err := b.tables[i].write(b.replica, list); err != nil {
 			return err
+		} else if err := b.tables[i].checkTable(b.replica.GetSnapshot()); err != nil {
+			return err // The write may have waited for a TRUNCATE. A later one fails the commit.
 		}
 	}
 	return nil

@@ -62,6 +62,8 @@ type tableChanges struct {
 	// hasUnpublishedKey is that of subscription.PublishedTable.
 	hasPartialOldRows, hasUnpublishedKey bool
 	hasUniqueIndex                       bool
+	// checkTable fails if the table may not receive these changes in the given catalog.
+	checkTable func(*catalog.Snapshot) error
 
 	changeList
 	// mayReleaseKeys is set once a change of a stored row may have released a value of the primary key or of a unique index.
