@@ -10,7 +10,9 @@ import (
 type Heartbeats struct {
 	// silentTickCount counts the ticks in which a heartbeat was expected, since the last one.
 	silentTickCount int64
-	incarnation     uint64
+	// trafficTickCount is silentTickCount at the peer's last message of another kind, or 0.
+	trafficTickCount int64
+	incarnation      uint64
 	// hasRestarted is set until the next Tick. isUnusable is as of the last heartbeat, and isSuspected as of the last Tick.
 	hasRestarted, isUnusable, isSuspected bool
 }
@@ -33,15 +35,21 @@ func NewFencedHeartbeats() Heartbeats {
 // Record takes a heartbeat. isUsable is false if the peer does not hear this node, or if its disk has stalled.
 func (h *Heartbeats) Record(incarnation uint64, isUsable bool) {
 	h.hasRestarted = h.hasRestarted || h.incarnation != 0 && h.incarnation != incarnation
-	h.silentTickCount, h.incarnation, h.isUnusable = 0, incarnation, !isUsable
+	h.silentTickCount, h.trafficTickCount, h.incarnation, h.isUnusable = 0, 0, incarnation, !isUsable
 }
+
+// RecordTraffic precedes a Tick if other messages of the peer have arrived since the last one. They use another connection, so
+// the heartbeats are merely late. Such messages postpone a suspicion by up to timeouts.MaxGraceTicks, and end none.
+func (h *Heartbeats) RecordTraffic() { h.trafficTickCount = h.silentTickCount }
 
 // Tick follows each timeouts.ReplicationTick. isMonitored is set if the peer is to send heartbeats, and isFenced while
 // the caller drops its Raft messages. timeoutTicks is about the result of Grace.UpdateTimeout.
 func (h *Heartbeats) Tick(isMonitored, isFenced bool, timeoutTicks int64) Verdict {
 	if h.silentTickCount++; !isMonitored {
-		h.silentTickCount, h.isUnusable = 0, false
+		h.silentTickCount, h.trafficTickCount, h.isUnusable = 0, 0, false
 	}
+	// The last heartbeat may precede a failure by a whole interval, so traffic within that interval postpones nothing.
+	timeoutTicks = min(timeoutTicks+max(h.trafficTickCount-timeouts.PeerHeartbeatTicks, 0), timeouts.SuspicionTicks+timeouts.MaxGraceTicks)
 	// A longer timeout does not clear a suspicion; only a heartbeat does.
 	isSilent := h.silentTickCount > timeoutTicks || h.isSuspected && h.silentTickCount > timeouts.SuspicionTicks || isFenced
 	verdict := Verdict{IsSilent: isSilent, IsSuspected: isSilent || h.isUnusable, HasRestarted: h.hasRestarted, NeedsFence: h.silentTickCount > timeouts.FenceTicks}

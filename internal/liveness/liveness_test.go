@@ -48,6 +48,9 @@ func TestHeartbeatScripts(t *testing.T) {
 			if hasEvent("heartbeat") {
 				heartbeats.Record(incarnation, !hasEvent("unusable"))
 			}
+			if hasEvent("traffic") {
+				heartbeats.RecordTraffic()
+			}
 			var delay time.Duration
 			if hasEvent("late") {
 				delay = time.Second

@@ -135,6 +135,9 @@ func (h *Host) handleRaftBatch(batch *protocol.RaftBatch, path *transport.ReplyP
 	}
 	h.disk.RaiseHighestTimestamp(protocol.Timestamp(batch.HighestTimestamp))
 	source := h.peers.getPeer(protocol.NodeID(batch.FromNodeId))
+	if !source.liveness.hasTraffic.Load() {
+		source.liveness.hasTraffic.Store(true)
+	}
 	if path != nil && source.nodeID < h.config.NodeID {
 		source.outboxMutex.Lock()
 		source.replyPath, source.replyDeadline = path, h.getTick()+replyPathTicks

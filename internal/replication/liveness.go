@@ -34,6 +34,8 @@ const (
 type peerLiveness struct {
 	// isSuspected is written by the ticker.
 	isSuspected atomic.Bool
+	// hasTraffic is set by a Raft batch from the peer, and cleared by the ticker.
+	hasTraffic atomic.Bool
 	// These are as of the peer's last heartbeat.
 	isDiskSlow, isLinkSlow, isOracleUnreachable atomic.Bool
 	// isFenced is set while the host drops the peer's Raft messages, and follows needsFence. A fenced peer is suspected.
@@ -151,6 +153,9 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 		l.isDiskSlow.Store(false)
 		l.isLinkSlow.Store(false)
 		l.link = linkLatency{}
+	}
+	if l.hasTraffic.Swap(false) {
+		l.heartbeats.RecordTraffic()
 	}
 	verdict := l.heartbeats.Tick(isMonitored, l.isFenced.Load(), int64(timeout))
 	l.needsFence.Store(verdict.NeedsFence)
