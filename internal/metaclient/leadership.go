@@ -110,7 +110,7 @@ func (c *Client) switchRelays(ctx context.Context, addresses []string) {
 		// The current path comes first, and then the other meta nodes in turn.
 		nextIndex := slices.Index(addresses, known.address) + 1
 		relays := slices.Concat(addresses[nextIndex:], addresses[:max(nextIndex-1, 0)])
-		index := findReachablePath(known.ctx, 1+len(relays), timeout, func(ctx context.Context, index int) bool {
+		index := findReachablePath(known.ctx, 1+len(relays), timeout, true, func(ctx context.Context, index int) bool {
 			if index == 0 {
 				return c.probeLeader(ctx, known)
 			}

@@ -14,8 +14,8 @@ const headStartDivisor = 5
 // pathCount whose probe has succeeded by then, or else the first that does, or -1.
 //
 // A partial partition may have cut several paths, so one timeout after another would add up. A path that answers
-// promptly costs one probe.
-func findReachablePath(ctx context.Context, pathCount int, timeout time.Duration, probe func(ctx context.Context, index int) bool) int {
+// promptly costs one probe. Unless awaitsFirst is set, path 0 has only its head start, and the first success is the result.
+func findReachablePath(ctx context.Context, pathCount int, timeout time.Duration, awaitsFirst bool, probe func(ctx context.Context, index int) bool) int {
 	type result struct {
 		index       int
 		isReachable bool
@@ -46,7 +46,7 @@ func findReachablePath(ctx context.Context, pathCount int, timeout time.Duration
 			answerCount++
 			areReachable[answer.index], isFirstAnswered = answer.isReachable, isFirstAnswered || answer.index == 0
 		}
-		if index := slices.Index(areReachable, true); index >= 0 && isFirstAnswered {
+		if index := slices.Index(areReachable, true); index >= 0 && (isFirstAnswered || !awaitsFirst) {
 			return index
 		}
 		startProbes(pathCount)

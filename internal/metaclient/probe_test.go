@@ -28,7 +28,7 @@ func TestFindReachablePath(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var probeCount atomic.Int64
 			start := time.Now()
-			index := findReachablePath(t.Context(), len(c.latencies), timeout, func(ctx context.Context, index int) bool {
+			index := findReachablePath(t.Context(), len(c.latencies), timeout, true, func(ctx context.Context, index int) bool {
 				probeCount.Add(1)
 				return timeutil.Sleep(ctx, c.latencies[index])
 			})

@@ -137,7 +137,7 @@ func (p *storePath) restorePreferredRelay(ctx context.Context) {
 		p.useRelay(preferred[index]) // A new order of the gateways may have ended a bypass.
 		preferred = preferred[:index]
 	}
-	p.useFirstRelay(ctx, preferred, probeBackoff.Min)
+	p.useFirstRelay(ctx, preferred, probeBackoff.Min, true)
 }
 
 // replaceFailedRelay reports whether the client has a usable relay afterwards.
@@ -146,16 +146,17 @@ func (p *storePath) replaceFailedRelay(ctx context.Context, timeout time.Duratio
 	listOthers := func(addresses []string) []string {
 		return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return address == current })
 	}
-	if p.useFirstRelay(ctx, append([]string{current}, listOthers(owners)...), timeout) {
+	if p.useFirstRelay(ctx, append([]string{current}, listOthers(owners)...), timeout, true) {
 		return true
 	}
 	timeutil.Sleep(ctx, rand.N(time.Duration(p.storeCount.Load()+1)*dialDelayPerStore))
-	return p.hasResponseSince(start) || p.useFirstRelay(ctx, listOthers(p.metaAddresses), timeout)
+	// The store has waited for one timeout already, and any meta node will do.
+	return p.hasResponseSince(start) || p.useFirstRelay(ctx, listOthers(p.metaAddresses), timeout, false)
 }
 
 // useFirstRelay switches to the first of addresses that answers and reaches the leader, and reports whether there is one.
-func (p *storePath) useFirstRelay(ctx context.Context, addresses []string, timeout time.Duration) bool {
-	index := findReachablePath(ctx, len(addresses), timeout, func(ctx context.Context, index int) bool {
+func (p *storePath) useFirstRelay(ctx context.Context, addresses []string, timeout time.Duration, awaitsFirst bool) bool {
+	index := findReachablePath(ctx, len(addresses), timeout, awaitsFirst, func(ctx context.Context, index int) bool {
 		response, _ := protocol.ProbeRelay.Call(ctx, p.transport, addresses[index], &protocol.ProbeRelayRequest{}) // nil after a failure.
 		return response.GetHasLeader()
 	})
