@@ -207,10 +207,7 @@ func (x *execution) runDiscard(node *pg.DiscardStmt) (CommandTag, error) {
 		if err := x.resetSettings(); err != nil {
 			return tag, err
 		}
-		// The modes of the transaction are those of the discarded defaults, and must not prevent the drop.
-		if x.settings = s.settings; s.transaction.snapshot == nil || !s.transaction.buffer.Transaction.IsReadOnly() {
-			x.settings = s.settings.WithTransactionModes(s.engine.defaults)
-		}
+		x.settings = s.settings
 		if err := x.discardTemporary(); err != nil {
 			return tag, err
 		}

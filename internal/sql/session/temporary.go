@@ -12,6 +12,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/ddl"
+	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/tablelock"
 	"tessel/internal/sqlerror"
 	"tessel/internal/timeouts"
@@ -80,10 +81,14 @@ func (s *Session) releaseTemporarySchema() {
 	}
 }
 
-// discardTemporary runs DISCARD TEMP.
+// discardTemporary runs DISCARD TEMP. As in PostgreSQL, the modes of the transaction do not prevent that, unless it already reads a past snapshot.
 func (x *execution) discardTemporary() error {
 	if !x.session.temporarySchemaState.isClaimed {
 		return nil
+	}
+	if t := &x.session.transaction; t.snapshot == nil || !t.buffer.Transaction.IsReadOnly() {
+		defer func(previous *settings.Values) { x.settings = previous }(x.settings)
+		x.settings = x.settings.WithWritableModes()
 	}
 	return x.editCatalogUnchecked("DISCARD TEMP", func(editor *catalog.Editor) error {
 		executor := x.newDDLExecutor(x.ctx, editor)

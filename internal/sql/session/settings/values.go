@@ -205,6 +205,15 @@ func (v *Values) WithTransactionDefaults() *Values { return v.copyModes(v, "defa
 // WithTransactionModes returns v with the isolation level and access mode of source.
 func (v *Values) WithTransactionModes(source *Values) *Values { return v.copyModes(source, "") }
 
+// WithWritableModes returns v with an access mode and an isolation level that allow writes, and that read the same snapshots.
+func (v *Values) WithWritableModes() *Values {
+	// Both values are valid.
+	if v, _ = v.With(transactionReadOnly, "off"); v.Isolation == Serializable {
+		v, _ = v.With(transactionIsolation, "repeatable read")
+	}
+	return v
+}
+
 func (v *Values) copyModes(source *Values, sourcePrefix string) *Values {
 	for _, name := range []string{transactionIsolation, transactionReadOnly} {
 		if text := source.texts[findDefinition(sourcePrefix+name)]; text != v.texts[findDefinition(name)] {
