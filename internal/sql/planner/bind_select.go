@@ -23,14 +23,15 @@ type relation struct {
 	columns []namedValue
 }
 
-// projectStatefulCalls is projectRelation for only the columns with stateful calls, or beside set_config for all that may read TimeZone.
+// projectStatefulCalls is projectRelation for only the columns with stateful calls or lazy subqueries, or beside set_config for all that may read TimeZone.
 func (pb *planBuilder) projectStatefulCalls(query relation) relation {
 	values := listValues(query.columns)
 	changesSettings := slices.ContainsFunc(values, func(value *expr.Expr) bool {
 		return value.Contains(func(e *expr.Expr) bool { return isCallOf(e, "set_config") })
 	})
+	lazyColumns := findSideEffects(pb.initPlans)
 	isOrdered := func(value *expr.Expr) bool {
-		return value.HasStatefulCall() || changesSettings && len(value.Arguments) > 0
+		return value.HasStatefulCall() || changesSettings && len(value.Arguments) > 0 || !lazyColumns.IsEmpty() && !logical.CollectColumns(value).Intersect(lazyColumns).IsEmpty()
 	}
 	node, columns := pb.project(query.node, slices.DeleteFunc(slices.Clone(values), func(value *expr.Expr) bool { return !isOrdered(value) }))
 	for i, value := range values {

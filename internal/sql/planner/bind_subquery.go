@@ -59,10 +59,16 @@ func (b *binder) bindSubquery(s *scope, link *pg.SubLink) *expr.Expr {
 			operator = getBuiltinName(link.OperName)
 		}
 		left := b.bindRow(s, link.Testexpr)
+		firstCallIndex := len(b.calls.statefulCalls)
 		subquery, right := b.bindSubqueryColumns(s, link, len(left))
+		isAll := link.SubLinkType == pg.SubLinkType_ALL_SUBLINK
+		if len(left) == 1 && !right[0].Type.IsArray && !b.builder.isCorrelated(subquery) && slices.Contains(listClauseNames, s.clause.name) &&
+			slices.ContainsFunc(b.calls.statefulCalls[firstCallIndex:], func(call statefulCall) bool { return !call.isRead() }) {
+			// A join would have the side effect although no row needs it.
+			return must(b.resolver.Quantified(operator, isAll, left[0], b.builder.collectArray(subquery, right[0])))
+		}
 		left = mapSlice(left, func(operand *expr.Expr) *expr.Expr { return b.calls.deferOperand(s, operand) })
 		// x op ALL (q) is NOT (NOT (x op y) for ANY y in q).
-		isAll := link.SubLinkType == pg.SubLinkType_ALL_SUBLINK
 		test := negateIf(isAll, must(b.resolver.CoerceToBool("ANY", b.values.compareRows(operator, left, right))))
 		return negateIf(isAll, b.builder.deferColumn(types.Bool, deferredColumn{subquery, plan.MarkJoin, test}))
 	case pg.SubLinkType_ARRAY_SUBLINK:

@@ -14,14 +14,11 @@ import (
 
 // withLazySubqueries returns query with those of its InitPlans marked that may run at their first use.
 func withLazySubqueries(query logical.Query) logical.Query {
-	var withSideEffects logical.ColumnSet
+	withSideEffects := findSideEffects(query.InitPlans)
 	var columns, calls []*expr.Expr
 	for _, initPlan := range query.InitPlans {
-		if containsSideEffect(initPlan.Root) || !initPlan.Root.Outer.Intersect(withSideEffects).IsEmpty() {
-			withSideEffects = withSideEffects.Union(logical.CollectColumns(initPlan.Column))
-			if initPlan.Kind != plan.InitPlanRows {
-				columns, calls = append(columns, initPlan.Column), append(calls, expr.NewLazySubquery(initPlan.Column))
-			}
+		if withSideEffects.Contains(initPlan.Column.Index) && initPlan.Kind != plan.InitPlanRows {
+			columns, calls = append(columns, initPlan.Column), append(calls, expr.NewLazySubquery(initPlan.Column))
 		}
 	}
 	if withSideEffects.IsEmpty() {
@@ -39,10 +36,9 @@ func withLazySubqueries(query logical.Query) logical.Query {
 				inputs[i] = replaceUses(input)
 			}
 		}
-		switch operator.(type) {
-		case logical.Project, logical.Values:
+		if isList(operator) {
 			operator = operator.MapExpressions(func(e *expr.Expr) *expr.Expr { return logical.Substitute(e, columns, calls) })
-		default:
+		} else {
 			readAsParameters = readAsParameters.Union(node.Used)
 		}
 		return logical.New(operator, node.Defined, inputs...)
@@ -54,6 +50,28 @@ func withLazySubqueries(query logical.Query) logical.Query {
 		query.InitPlans[i].Root, readAsParameters = replaceUses(initPlan.Root), readAsParameters.Union(logical.CollectColumns(initPlan.Values...))
 	}
 	return query
+}
+
+// isList reports whether all expressions of operator are outputs.
+func isList(operator logical.Operator) bool {
+	switch operator := operator.(type) {
+	case logical.Project, logical.Values:
+		return true
+	case logical.SetOperation:
+		return operator.Kind == logical.Union
+	default:
+		return false
+	}
+}
+
+// findSideEffects returns the columns of those of initPlans that have a side effect, or read another one that has.
+func findSideEffects(initPlans []logical.InitPlan) (columns logical.ColumnSet) {
+	for _, initPlan := range initPlans {
+		if containsSideEffect(initPlan.Root) || !initPlan.Root.Outer.Intersect(columns).IsEmpty() {
+			columns = columns.Union(logical.CollectColumns(initPlan.Column))
+		}
+	}
+	return columns
 }
 
 func containsSideEffect(node *logical.Node) bool {
