@@ -21,3 +21,22 @@ and a cascade is a queue, whose depth needs no stack.
 
 A check always takes its lock, also in a pipeline that leaves other checks to the commit. Leaving it out would save a round trip,
 but a later statement of the pipeline could insert the missing key and hide the violation.
+
+## Statements of any size
+
+[L35](bugs/L35.md): a referenced table was never staged, and each distinct key stayed in memory.
+
+Removed keys were easy. The removal of an entry is staged like any change, and a staged change refuses a reference more firmly than the row lock did. The keys wait in a file,
+and actions and checks run for 65,536 at a time. `ON UPDATE CASCADE` cannot: after `SET id = id + 1`, a later part would move the children of an earlier one again.
+
+New references need protection until the commit, and an increment takes memory on the gateway and on each replica. All but the last option were rejected on paper.
+
+| Option | Why not |
+| --- | --- |
+| A table lock on the parent | It stops every update of a balance |
+| Check the keys again at the commit | A removal that has searched before that commit, and commits after it, leaves an orphan |
+| Staged increments | The right mode, but a new stored format, and several pending versions of one key |
+| **Write the entry back as a staged change** | Chosen. It needs nothing new on the stores, but other references to the key wait |
+
+Because of that wait, only the keys that do not fit in memory are staged. The first ones, which include the frequent ones, keep their shared locks. A key that another transaction
+holds is not waited for, and takes an increment: otherwise any payment with two references could deadlock with the import.

@@ -30,6 +30,8 @@ type ChangeStaging struct {
 	transaction *Transaction
 	// initial is the transaction before the statement. The keys that it has written or locked stay in the buffer.
 	initial Savepoint
+	// keptKeys stay there too.
+	keptKeys map[string]bool
 	// id is 0 before the first Flush.
 	id       uint64
 	runCount uint32
@@ -41,6 +43,18 @@ func getStagingLockKey(id uint64) keys.Key { return keys.AppendBatchSuffix(keys.
 // NewChangeStaging precedes the writes and row locks of a statement. It sends no message.
 func (t *Transaction) NewChangeStaging() *ChangeStaging {
 	return &ChangeStaging{transaction: t, initial: t.Savepoint()}
+}
+
+// KeepUnlockedKeys precedes the first Flush. It takes keys that earlier statements have passed to LockRows, and keeps
+// their writes in the buffer although a table lock has replaced their row locks.
+func (s *ChangeStaging) KeepUnlockedKeys(rowKeys []keys.Key) {
+	if s.transaction.TableLockTS == 0 {
+		return
+	}
+	s.keptKeys = make(map[string]bool, len(rowKeys))
+	for _, key := range rowKeys {
+		s.keptKeys[string(key)] = true
+	}
 }
 
 // HasStagedChanges reports whether a ChangeStaging may have flushed. BeginStaging then serves only new key prefixes.
@@ -59,7 +73,7 @@ func (s *ChangeStaging) Flush(ctx context.Context) error {
 	}
 	newLocks := t.locks.listNewKeys(int(s.initial.locks))
 	mutations, kept := t.buffer.partition(func(mutation mvcc.Mutation) bool {
-		if _, isEarlier := s.initial.buffer.get(mutation.Key); isEarlier {
+		if _, isEarlier := s.initial.buffer.get(mutation.Key); isEarlier || s.keptKeys[string(mutation.Key)] {
 			return false
 		}
 		lock := t.locks.get(mutation.Key)

@@ -73,6 +73,24 @@ func TestForeignKeyLeavesNoOrphanAfterLostLocks(t *testing.T) {
 	}
 }
 
+func TestForeignKeyLeavesNoOrphanAfterLostLocksOfStagedChanges(t *testing.T) {
+	const useLittleMemory = "SET tessel.staging_threshold = 1; SET tessel.query_memory_limit = '400kB'; SET lock_timeout = '1s'"
+	const insertOne, removeOne = "INSERT INTO payments VALUES (1, 2000)", "DELETE FROM accounts WHERE id = 2000"
+	const insertAll, removeAll = "INSERT INTO payments SELECT i, i FROM generate_series(1, 2000) i", "DELETE FROM accounts"
+	for _, statements := range [][2]string{{insertOne, removeAll}, {removeAll, insertOne}, {insertAll, removeOne}, {removeOne, insertAll}} {
+		runSubtestOnCluster(t, statements[0], func(t *testing.T, f harness.Fixture) {
+			f.First.Run("INSERT INTO accounts SELECT i, 0 FROM generate_series(4, 2000) i")
+			f.First.Run(createPayments)
+			f.First.Run("BEGIN; " + useLittleMemory + "; " + statements[0])
+			loseRowLocks(f)
+			_, secondErr := f.Second.Exec(t.Context(), useLittleMemory+"; "+statements[1])
+			_, firstErr := f.First.Exec(t.Context(), "COMMIT")
+			require.NotEqual(t, firstErr == nil, secondErr == nil, "%v, %v", firstErr, secondErr)
+			f.First.RequireResult("RESET ALL; "+countOrphans, "0")
+		})
+	}
+}
+
 func TestNewForeignKeyCoversOpenTransactions(t *testing.T) {
 	for _, statement := range []string{"INSERT INTO payments VALUES (2, 9)", "DELETE FROM accounts WHERE id = 1"} {
 		runSubtestOnCluster(t, statement, func(t *testing.T, f harness.Fixture) {

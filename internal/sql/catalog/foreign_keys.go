@@ -101,8 +101,3 @@ func (s *Snapshot) ListRelatedTables(target *Relation, mayRemoveKeys bool) (rela
 func WritesChildren(action schema.Action) bool {
 	return action != schema.NoAction && action != schema.Restrict
 }
-
-// IsReferenced reports whether a foreign key refers to the table with id.
-func (s *Snapshot) IsReferenced(id keys.TableID) bool {
-	return slices.ContainsFunc(s.ListForeignKeys(id), func(key *ForeignKey) bool { return key.ParentID == id })
-}

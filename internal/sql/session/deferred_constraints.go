@@ -82,9 +82,9 @@ func (x *execution) checkDeferred(isDue func(foreignkey.Event) bool) error {
 			return other.Key.Child.ID == event.Key.Child.ID && other.Key.Number == event.Key.Number && other.Kind == event.Kind
 		})
 		if index >= 0 {
-			due[index].Values = append(due[index].Values, event.Values...)
+			due[index].Values, due[index].Spilled = append(due[index].Values, event.Values...), append(due[index].Spilled, event.Spilled...)
 		} else if isDue(event) {
-			event.Values = slices.Clone(event.Values)
+			event.Values, event.Spilled = slices.Clone(event.Values), slices.Clone(event.Spilled)
 			due = append(due, event)
 		}
 	}

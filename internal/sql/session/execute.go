@@ -187,7 +187,7 @@ func (s *Session) newExecution(ctx context.Context, inputs call, writer ResultWr
 func (x *execution) runStatement() (_ CommandTag, err error) {
 	defer x.returnSequenceValues()
 	defer x.closeSource()
-	x.session.foreignKeyMemory.Limit = x.settings.QueryMemoryLimit
+	x.session.foreignKeyValues.Memory.Limit, x.session.foreignKeyValues.StagingThreshold = x.settings.QueryMemoryLimit, x.settings.StagingThreshold
 	defer x.session.releaseForeignKeyMemory()
 	defer func() { err = x.session.attributeToLostLock(x.ctx, x.findEarlierViolation(err)) }()
 	if err := x.checkCatalogUndisputed(); err != nil {

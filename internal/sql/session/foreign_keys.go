@@ -11,6 +11,7 @@ import (
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/foreignkey"
+	"tessel/internal/txn"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -48,9 +49,10 @@ func (x *execution) trackChanges(writer *dml.Writer) error {
 		}
 	}
 	changes := &foreignkey.Changes{
-		Table: writer.Table, Partitioned: x.snapshot.GetPartitioned(writer.Table), Keys: foreignKeys, ChargeMemory: x.session.foreignKeyMemory.Add,
+		Table: writer.Table, Partitioned: x.snapshot.GetPartitioned(writer.Table), Keys: foreignKeys, Storage: &x.session.foreignKeyValues,
 	}
 	x.changes, writer.RecordChange = append(x.changes, changes), changes.Record
+	writer.References = x.session.transaction.foreignKeys.references
 	return nil
 }
 
@@ -64,11 +66,15 @@ func (x *execution) enforceForeignKeys() error {
 		if id := x.changes[0].Table.ID; len(t.buffer.Transaction.ListStagingIDs()) > 0 && !slices.Contains(t.foreignKeys.stagedIDs, id) {
 			t.foreignKeys.stagedIDs = append(t.foreignKeys.stagedIDs, id)
 		}
-		for _, event := range x.changes[0].ListEvents() {
+		events, err := x.changes[0].ListEvents()
+		if err != nil {
+			return err
+		}
+		for _, event := range events {
 			action := event.GetAction()
 			if catalog.WritesChildren(action) {
 				isOnlyWrite = false
-				if _, err := x.runForeignKeyQuery(foreignkey.NewActionQuery(event)); err != nil {
+				if err := x.runAction(event); err != nil {
 					return err
 				}
 			}
@@ -88,13 +94,39 @@ func (x *execution) enforceForeignKeys() error {
 	return nil
 }
 
+// runAction performs the action of event, which writes the child.
+func (x *execution) runAction(event foreignkey.Event) error {
+	writeChildren := func(values [][]types.Datum) (err error) {
+		if len(values) > 0 {
+			_, err = x.runForeignKeyQuery(foreignkey.NewActionQuery(event, values))
+		}
+		return err
+	}
+	if err := writeChildren(event.Values); err != nil {
+		return err
+	}
+	return x.session.foreignKeyValues.VisitSpilled(event, writeChildren)
+}
+
 // checkEvent fails if a child row has one of the values of event and the parent has not, or for RESTRICT regardless of the parent.
-func (x *execution) checkEvent(event foreignkey.Event, isOnlyWrite bool) (err error) {
+func (x *execution) checkEvent(event foreignkey.Event, isOnlyWrite bool) error {
+	if err := x.checkValues(event, event.Values, isOnlyWrite, nil); err != nil || len(event.Spilled) == 0 {
+		return err
+	}
+	var staging *txn.ChangeStaging
+	if event.Kind == foreignkey.Referenced {
+		staging = x.session.transaction.buffer.NewReferenceStaging()
+	}
+	return x.session.foreignKeyValues.VisitSpilled(event, func(values [][]types.Datum) error { return x.checkValues(event, values, isOnlyWrite, staging) })
+}
+
+// checkValues is checkEvent for eventValues. staging is that of lockParents.
+func (x *execution) checkValues(event foreignkey.Event, eventValues [][]types.Datum, isOnlyWrite bool, staging *txn.ChangeStaging) (err error) {
 	const queryValueCount = 16 * vector.BatchSize
 	key, zone := event.Key, x.settings.TimeZone
-	for values := range slices.Chunk(event.Values, queryValueCount) {
+	for values := range slices.Chunk(eventValues, queryValueCount) {
 		if event.GetAction() != schema.Restrict {
-			if values, err = x.lockParents(key, values); err != nil {
+			if values, err = x.lockParents(key, values, staging); err != nil {
 				return err
 			} else if len(values) == 0 {
 				continue
@@ -115,11 +147,23 @@ func (x *execution) checkEvent(event foreignkey.Event, isOnlyWrite bool) (err er
 }
 
 // lockParents keeps those of values that the parent has from being removed until the transaction ends, and returns the others.
-func (x *execution) lockParents(key *catalog.ForeignKey, values [][]types.Datum) (missing [][]types.Datum, err error) {
+// With a staging, most of them then take no memory.
+func (x *execution) lockParents(key *catalog.ForeignKey, values [][]types.Datum, staging *txn.ChangeStaging) (missing [][]types.Datum, err error) {
 	t, index := &x.session.transaction, foreignkey.FindIndex(key)
 	if index == nil || t.snapshot.IsNewTable(key.Parent) || !t.snapshot.WithoutUncommittedChanges().HasDefinitions([]*catalog.Relation{key.Parent}) ||
 		slices.Contains(t.foreignKeys.stagedIDs, key.ParentID) {
 		return x.lockParentRows(key, values)
+	}
+	if staging != nil {
+		unstagedIndexes, err := t.buffer.StageReferences(x.ctx, staging, foreignkey.EncodeEntryKeys(key, index, values))
+		if err != nil {
+			return nil, err
+		}
+		unstaged := make([][]types.Datum, len(unstagedIndexes))
+		for i, valueIndex := range unstagedIndexes {
+			unstaged[i] = values[valueIndex]
+		}
+		values = unstaged
 	}
 	for chunk := range slices.Chunk(values, vector.BatchSize) {
 		entryKeys := foreignkey.EncodeEntryKeys(key, index, chunk)
@@ -194,6 +238,6 @@ func (x *execution) runForeignKeyQuery(query foreignkey.Query) (rows [][]types.D
 // releaseForeignKeyMemory follows each statement and transaction. The values of deferred checks stay charged.
 func (s *Session) releaseForeignKeyMemory() {
 	if len(s.transaction.foreignKeys.deferred) == 0 {
-		s.foreignKeyMemory.Clear()
+		s.foreignKeyValues.Memory.Clear()
 	}
 }

@@ -228,7 +228,8 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	}
 	if writer.Emit = x.emitRows; x.steps != nil {
 		writer.StatementRows = x.pinned.rows
-	} else if planned.Write.Kind == planner.Insert && planned.Write.OnConflict == nil || x.session.canStageChanges(planned.target) {
+	}
+	if (isPlainInsert(planned.Write) || x.session.canStageChanges()) && !x.steps.sharesTable(planned.target) {
 		writer.StagingThreshold, writer.SpillDirectory = x.settings.StagingThreshold, x.session.engine.config.SpillDirectory
 	}
 	if planned.Query == nil {
@@ -242,15 +243,18 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	return newCountTag(command, writer.RowCount), err
 }
 
-// canStageChanges reports whether updates and deletions of table may leave the write buffer. The commit of a
-// reference, and a locking portal that has not run yet, look for them there.
-func (s *Session) canStageChanges(table *catalog.Relation) bool {
+func isPlainInsert(write *planner.Write) bool {
+	return write.Kind == planner.Insert && write.OnConflict == nil
+}
+
+// canStageChanges reports whether updates and deletions may leave the write buffer. A locking portal that has not run yet looks for them there.
+func (s *Session) canStageChanges() bool {
 	for _, portal := range s.portals {
 		if portal.pinned != nil && portal.prepared.statement.query != nil && portal.prepared.statement.hasLockingClause() {
 			return false
 		}
 	}
-	return !s.transaction.snapshot.IsReferenced(table.ID)
+	return true
 }
 
 // call is a statement with the inputs of its execution.

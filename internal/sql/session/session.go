@@ -19,6 +19,7 @@ import (
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/distributor"
 	"tessel/internal/sql/session/dml"
+	"tessel/internal/sql/session/foreignkey"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/sql/tablelock"
@@ -68,8 +69,8 @@ type Session struct {
 	writeResources   dml.Resources
 	// lockedRowMemory has the rows that the running statement has read in order to lock them.
 	lockedRowMemory admission.MemoryAccount
-	// foreignKeyMemory has the values that foreign keys have yet to check.
-	foreignKeyMemory admission.MemoryAccount
+	// foreignKeyValues has the values that foreign keys have yet to check.
+	foreignKeyValues foreignkey.Storage
 	// progress is nil unless the running statement copies or inserts the rows of a query.
 	progress atomic.Pointer[copyProgress]
 	// parseDuration, which is 0 for a small text, counts toward the timeout of the next statement.
@@ -120,7 +121,8 @@ func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddre
 		return nil, err
 	}
 	s.writeResources.Initialize(e.config.Memory, e.config.Throttle)
-	s.memory.account.Pool, s.lockedRowMemory.Pool, s.foreignKeyMemory.Pool = e.config.Memory, e.config.Memory, e.config.Memory
+	s.memory.account.Pool, s.lockedRowMemory.Pool, s.foreignKeyValues.Memory.Pool = e.config.Memory, e.config.Memory, e.config.Memory
+	s.foreignKeyValues.Directory = e.config.SpillDirectory
 	s.ctx, s.terminate = context.WithCancelCause(ctx)
 	s.published = publishedState{settings: values, status: Idle, stateChangeTime: s.startTime}
 	s.key = e.config.Activity.Register(s)

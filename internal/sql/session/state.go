@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"sync"
 
-	"tessel/internal/exec"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/plan"
@@ -66,7 +65,7 @@ func (x *execution) ListSessionLocks() ([]activity.SessionLock, error) {
 func (x *execution) ReadVirtualTable(_ context.Context, schemaName, tableName string, visit func([]types.Datum) error) error {
 	if schemaName == planner.WithSchema && x.steps != nil {
 		index, _ := strconv.Atoi(tableName)
-		return exec.VisitRows(x.steps.rows[index], visit)
+		return x.steps.rows[index].visitRows(visit)
 	}
 	if table := x.Registry().LookupTable(schemaName, tableName); table != nil {
 		return table.Read(x, visit)

@@ -108,6 +108,7 @@ func (s *Session) endTransaction(isCommitted bool) {
 	s.DiscardSpareSnapshot()
 	s.releaseTransaction()
 	s.releaseForeignKeyMemory()
+	s.foreignKeyValues.CloseFile()
 	s.settings = t.block.End(isCommitted)
 	t.log.Reset()
 	t.initial.recycle()

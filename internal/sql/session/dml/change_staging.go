@@ -18,7 +18,7 @@ type changeStaging struct {
 	*txn.ChangeStaging
 	// keptBytes is the memory of the writes before the statement, or after its last flush.
 	keptBytes int64
-	// file is nil until it has deferred entries. Each of extents has those of one flush.
+	// file is nil until the first spillEntries. Each of extents has the deferred entries of one flush.
 	file    *spill.File
 	extents []spill.Extent
 }
@@ -65,11 +65,17 @@ func (w *Writer) flushIfLarge(ctx context.Context) error {
 	if err := w.deleteRemoved(ctx); err != nil {
 		return err
 	}
+	if !w.changes.HasFlushed() {
+		w.changes.KeepUnlockedKeys(w.References)
+	}
 	if err := w.changes.Flush(ctx); err != nil {
 		return w.describeDuplicate(err)
 	}
 	w.Buffer.dropUnlockedRows()
-	err := w.spillDeferred()
+	err := w.spillUpsertedKeys()
+	if err == nil {
+		err = w.spillDeferred()
+	}
 	w.changes.keptBytes = w.estimateMemory()
 	return err
 }
@@ -82,14 +88,18 @@ func (w *Writer) spillDeferred() (err error) {
 	} else if w.SpillDirectory == nil {
 		return nil
 	}
-	if w.changes.file == nil {
-		if w.changes.file, err = w.SpillDirectory.Create(); err != nil {
-			return err
-		}
-	}
-	extent, err := w.changes.file.Append(encodeEntries(w.deferred))
+	extent, err := w.spillEntries(w.deferred)
 	w.changes.extents, w.deferred, w.deferredBytes = append(w.changes.extents, extent), nil, w.keptBytes
 	return err
+}
+
+func (w *Writer) spillEntries(entries []rowcodec.Entry) (_ spill.Extent, err error) {
+	if w.changes.file == nil {
+		if w.changes.file, err = w.SpillDirectory.Create(); err != nil {
+			return spill.Extent{}, err
+		}
+	}
+	return w.changes.file.Append(encodeEntries(entries))
 }
 
 // insertSpilled inserts the entries of spillDeferred.

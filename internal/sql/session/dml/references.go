@@ -8,6 +8,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/rowcodec"
 	"tessel/internal/txn"
+	"tessel/internal/vector"
 )
 
 // LockReferences reports which of entryKeys exist, and makes a transaction that removes one of them wait. The locks are those
@@ -47,6 +48,56 @@ func (b *Buffer) LockReferences(ctx context.Context, entryKeys []keys.Key) (exis
 		b.releaseUnwritten(mark, entryKeys[index])
 	}
 	return exists, err
+}
+
+// NewReferenceStaging returns the argument of StageReferences, or nil if the transaction cannot stage changes.
+func (b *Buffer) NewReferenceStaging() *txn.ChangeStaging {
+	if len(b.entryReaders) > 0 {
+		return nil
+	}
+	return b.Transaction.NewChangeStaging()
+}
+
+// StageReferences is LockReferences and VerifyReferences in no memory: it writes each entry back as a staged change, which
+// excludes other references too. It waits for nobody. The caller must pass the keys at unstagedIndexes to LockReferences.
+func (b *Buffer) StageReferences(ctx context.Context, staging *txn.ChangeStaging, entryKeys []keys.Key) (unstagedIndexes []int, _ error) {
+	transaction := b.Transaction
+	options := txn.LockOptions{Mode: protocol.RowLockExclusive, Policy: txn.SkipLocked}
+	var freeIndexes []int
+	for i, key := range entryKeys {
+		if transaction.HasWritten(key) || transaction.HoldsLock(key, protocol.RowLockIncrement) {
+			unstagedIndexes = append(unstagedIndexes, i)
+		} else {
+			freeIndexes = append(freeIndexes, i)
+		}
+	}
+	if transaction.IsRepeatableRead {
+		options.SnapshotTS = transaction.GetStatementTS()
+	}
+	for indexes := range slices.Chunk(freeIndexes, vector.BatchSize) {
+		mark, freeKeys := transaction.MarkLocks(), make([]keys.Key, len(indexes))
+		for i, index := range indexes {
+			freeKeys[i] = entryKeys[index]
+		}
+		rows, err := transaction.LockRows(ctx, freeKeys, options)
+		for i := 0; i < len(rows) && err == nil; i++ {
+			// At REPEATABLE READ, a write would conflict with a reference that has committed since the snapshot.
+			if rows[i].Value == nil || rows[i].IsChanged && transaction.IsRepeatableRead {
+				unstagedIndexes = append(unstagedIndexes, indexes[i])
+			} else {
+				err = b.beginWrite(freeKeys[i]).RewriteUnchanged(freeKeys[i], rows[i].Value)
+			}
+		}
+		if b.releaseReads(); err != nil {
+			return nil, err
+		}
+		b.releaseUnwritten(mark)
+	}
+	slices.Sort(unstagedIndexes)
+	if len(unstagedIndexes) == len(entryKeys) {
+		return unstagedIndexes, nil
+	}
+	return unstagedIndexes, staging.Flush(ctx)
 }
 
 // VerifyReferences precedes the commit, and makes it independent of the locks of LockReferences. Each key gets an empty increment.

@@ -126,9 +126,8 @@ func (w *Writer) lockRowOfEntry(ctx context.Context, rowKey keys.Key) (txn.Locke
 
 func (w *Writer) updateConflictingRow(ctx context.Context, existing, proposed []types.Datum) error {
 	key := w.Table.Codec().AppendKey(nil, existing)
-	if w.upsertedKeys[string(key)] || w.isWrittenByStatement(key) {
-		return sqlerror.New(sqlerror.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time").
-			WithHint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
+	if w.recordUpsert(key, isFoundByUpsert)&isWrittenByUpsert != 0 || w.isWrittenByStatement(key) {
+		return newSecondUpsertError()
 	}
 	clause, input := w.Write.OnConflict, slices.Concat(existing, proposed)
 	if passes, err := w.passesFilter(clause.Filter, input); err != nil {
@@ -153,13 +152,7 @@ func (w *Writer) updateConflictingRow(ctx context.Context, existing, proposed []
 }
 
 func (w *Writer) markUpserted(key keys.Key) {
-	if len(w.Write.OnConflict.AssignedColumns) == 0 {
-		return
+	if len(w.Write.OnConflict.AssignedColumns) > 0 {
+		w.recordUpsert(key, isWrittenByUpsert)
 	}
-	if w.upsertedKeys == nil {
-		w.upsertedKeys = map[string]bool{}
-	}
-	const mapEntryBytes = 48
-	w.upsertedKeys[string(key)] = true
-	w.keepBytes(len(key) + mapEntryBytes)
 }

@@ -45,6 +45,8 @@ type Writer struct {
 	StatementRows *txn.Transaction
 	// RecordChange, unless nil, receives each written row. oldRow is nil for an insert, and newRow for a deletion.
 	RecordChange func(oldRow, newRow []types.Datum) error
+	// References has the keys that VerifyReferences will get. It looks for their changes in the buffer, so those are not staged.
+	References []keys.Key
 	// RowCount is the number of rows written so far.
 	RowCount int64
 	// ChangedRows holds the newest versions of the query's rows that have changed since the snapshot. The caller
@@ -64,8 +66,8 @@ type Writer struct {
 	lockMark txn.LockMark
 	// defersConflict is set if ON CONFLICT DO NOTHING is left to the commit.
 	defersConflict bool
-	// upsertedKeys holds the keys that ON CONFLICT DO UPDATE has written.
-	upsertedKeys map[string]bool
+	// upsertedKeys finds a row that ON CONFLICT DO UPDATE affects twice.
+	upsertedKeys upsertedKeys
 	// staging is nil until the transaction's writes, which took initialBytes before the statement, have reached StagingThreshold.
 	staging         *txn.Staging
 	initialBytes    int64
@@ -363,6 +365,9 @@ func (w *Writer) Finish(ctx context.Context) error {
 		return err
 	}
 	if err := w.insertSpilled(ctx); err != nil {
+		return err
+	}
+	if err := w.checkSpilledUpserts(); err != nil {
 		return err
 	}
 	if w.returned == nil || w.returned.RowCount == 0 {

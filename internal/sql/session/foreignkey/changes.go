@@ -1,5 +1,5 @@
 // Package foreignkey derives the work that foreign keys require from the rows that a statement writes.
-// It does no I/O: the session locks the keys and runs the queries.
+// It sends no message: the session locks the keys and runs the queries.
 package foreignkey
 
 import (
@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"tessel/internal/exec/spill"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/rowcodec"
@@ -30,13 +31,18 @@ const (
 	eventKindCount
 )
 
-// Event holds the distinct values, none of them NULL, to which one statement has done the same under one foreign key.
+// Event holds the values, none of them NULL, to which one statement has done the same under one foreign key.
 type Event struct {
 	Key  *catalog.ForeignKey
 	Kind EventKind
-	// Values has the columns of Key in each element. For Updated, the new ones follow.
+	// Values has the columns of Key in each element. For Updated, the new ones follow. The elements are distinct.
 	Values [][]types.Datum
+	// Spilled has further values, for Storage.VisitSpilled.
+	Spilled []spill.Extent
 }
+
+// needsOneQuery reports whether the action must take all values at once, because a new one may also be an old one.
+func (e Event) needsOneQuery() bool { return e.Kind == Updated && e.GetAction() == schema.Cascade }
 
 // GetAction returns the action of the key for the event. It is NoAction for Referenced.
 func (e Event) GetAction() schema.Action {
@@ -68,12 +74,20 @@ type Changes struct {
 	// Partitioned is nil unless Table is partitioned.
 	Partitioned *catalog.Partitioned
 	Keys        []*catalog.ForeignKey
-	// ChargeMemory accounts for the kept values.
-	ChargeMemory func(sizeBytes int64) *sqlerror.Error
+	Storage     *Storage
 
-	// events and seen have eventKindCount elements for each of Keys.
-	events []Event
-	seen   []map[string]bool
+	// collectors has eventKindCount elements for each of Keys.
+	collectors []eventCollector
+}
+
+// eventCollector builds one Event.
+type eventCollector struct {
+	Event
+	// pending has the values of the next element of Spilled, which are charged pendingBytes.
+	pending      [][]types.Datum
+	pendingBytes int64
+	// seen and seenPending have the result of EncodeValues for each of Values and of pending.
+	seen, seenPending map[string]bool
 }
 
 // Record is a dml.Writer.RecordChange.
@@ -135,31 +149,58 @@ func (c *Changes) add(keyIndex int, kind EventKind, values []types.Datum) error 
 	if slices.ContainsFunc(values[:len(key.ColumnIDs)], types.Datum.IsNull) {
 		return nil
 	}
-	if c.events == nil {
-		c.events, c.seen = make([]Event, len(c.Keys)*int(eventKindCount)), make([]map[string]bool, len(c.Keys)*int(eventKindCount))
+	if c.collectors == nil {
+		c.collectors = make([]eventCollector, len(c.Keys)*int(eventKindCount))
 	}
-	encoded := EncodeValues(key, values)
-	if c.seen[index][encoded] {
+	collector, encoded := &c.collectors[index], EncodeValues(key, values)
+	if collector.seen[encoded] || collector.seenPending[encoded] {
 		return nil
-	} else if c.seen[index] == nil {
-		c.seen[index] = map[string]bool{}
+	} else if collector.Key == nil {
+		collector.Key, collector.Kind, collector.seen = key, kind, map[string]bool{}
 	}
-	c.seen[index][encoded], c.events[index] = true, Event{key, kind, append(c.events[index].Values, values)}
 	// This covers the map entry, the row lock and the key that the commit verifies.
 	const overheadBytes = 256
-	sizeBytes := overheadBytes + 3*len(encoded)
+	sizeBytes := int64(overheadBytes + 3*len(encoded))
 	for _, value := range values {
-		sizeBytes += value.MemorySize()
+		sizeBytes += int64(value.MemorySize())
 	}
-	if err := c.ChargeMemory(int64(sizeBytes)); err != nil {
+	if collector.seenPending == nil && c.Storage.isFull(collector.Event) {
+		collector.seenPending = map[string]bool{}
+	}
+	if collector.seenPending == nil {
+		collector.seen[encoded], collector.Values = true, append(collector.Values, values)
+	} else {
+		collector.seenPending[encoded], collector.pending, collector.pendingBytes = true, append(collector.pending, values), collector.pendingBytes+sizeBytes
+	}
+	if err := c.Storage.Memory.Add(sizeBytes); err != nil {
 		return err
+	} else if collector.pendingBytes < c.Storage.getExtentBytes() {
+		return nil
 	}
-	return nil
+	return c.spillPending(collector)
+}
+
+func (c *Changes) spillPending(collector *eventCollector) error {
+	if len(collector.pending) == 0 {
+		return nil
+	}
+	err := c.Storage.spillValues(&collector.Event, collector.pending)
+	_ = c.Storage.Memory.Add(-collector.pendingBytes) // Only growth fails.
+	collector.pending, collector.pendingBytes = nil, 0
+	clear(collector.seenPending)
+	return err
 }
 
 // ListEvents returns what Record has collected.
-func (c *Changes) ListEvents() []Event {
-	return slices.DeleteFunc(c.events, func(event Event) bool { return event.Key == nil })
+func (c *Changes) ListEvents() (events []Event, _ error) {
+	for i := range c.collectors {
+		if err := c.spillPending(&c.collectors[i]); err != nil {
+			return nil, err
+		} else if c.collectors[i].Key != nil {
+			events = append(events, c.collectors[i].Event)
+		}
+	}
+	return events, nil
 }
 
 // GetComparedType returns the type in which a column of columnType is compared. A foreign key needs the same on both sides.

@@ -86,8 +86,8 @@ func NewChildQuery(key *catalog.ForeignKey, values [][]types.Datum) Query {
 	return newQuery(key, values, len(key.ColumnIDs), fmt.Sprintf("SELECT %s FROM %s WHERE %s LIMIT 1 FOR SHARE OF t", formatColumns(key.Child, key.ChildOrdinals), from, condition))
 }
 
-// NewActionQuery performs the action of event, which writes the child.
-func NewActionQuery(event Event) Query {
+// NewActionQuery performs the action of event, which writes the child, for some of its values.
+func NewActionQuery(event Event, values [][]types.Datum) Query {
 	key, columnCount := event.Key, len(event.Key.ColumnIDs)
 	from, condition := formatMatches(key.Child, key.ChildOrdinals)
 	formatUpdate := func(formatValue func(number int) string) string {
@@ -95,11 +95,11 @@ func NewActionQuery(event Event) Query {
 	}
 	switch action := event.GetAction(); {
 	case action != schema.Cascade:
-		return newQuery(key, event.Values, columnCount, formatUpdate(func(int) string { return strings.TrimPrefix(action.FormatKeywords(), "SET ") })+" WHERE "+condition)
+		return newQuery(key, values, columnCount, formatUpdate(func(int) string { return strings.TrimPrefix(action.FormatKeywords(), "SET ") })+" WHERE "+condition)
 	case event.Kind == Deleted:
-		return newQuery(key, event.Values, columnCount, "DELETE FROM "+from+" WHERE "+condition)
+		return newQuery(key, values, columnCount, "DELETE FROM "+from+" WHERE "+condition)
 	default:
-		return newQuery(key, event.Values, 2*columnCount, fmt.Sprintf("%s FROM %s WHERE %s AND %s", formatUpdate(func(number int) string { return fmt.Sprintf("k.v%d", columnCount+number) }),
+		return newQuery(key, values, 2*columnCount, fmt.Sprintf("%s FROM %s WHERE %s AND %s", formatUpdate(func(number int) string { return fmt.Sprintf("k.v%d", columnCount+number) }),
 			formatValues(2*columnCount), formatLookup(key.Child, key.ChildOrdinals), formatJoin(key.Child, key.ChildOrdinals)))
 	}
 }
