@@ -88,7 +88,11 @@ func (x *execution) runCandidateKeys(node *plan.Node, out consumer) error {
 	memory, buffer := x.budget.newReservation("hash table of candidate keys"), x.newRowBuffer(node, "list of candidate keys")
 	defer memory.release()
 	defer buffer.release()
-	err := x.run(node.Inputs[0], newSerialConsumer(x.newDistinctSink(node, node.ListColumns(), &memory, func(batch *vector.Batch) error {
+	scope := x
+	if node.Index >= 0 {
+		scope = x.withParameters(node.Index, types.NewInt(max(x.lookupBudget.remaining.Load(), 0)+1))
+	}
+	err := scope.run(node.Inputs[0], newSerialConsumer(x.newDistinctSink(node, node.ListColumns(), &memory, func(batch *vector.Batch) error {
 		if int64(buffer.rows.RowCount+batch.RowCount) > x.lookupBudget.remaining.Load() {
 			return errAbandoned
 		}

@@ -247,7 +247,7 @@ func getTitle(node *Node) string {
 	}
 	addWord(node.IsAll, "All")
 	addWord(node.Join != nil && node.Join.IsBatched, fmt.Sprintf("(sets work table %d)", node.Index))
-	addWord(node.Kind == KindRetry, fmt.Sprintf("(sets $%d)", node.Index+1))
+	addWord(node.Kind == KindRetry || node.Kind == KindCandidateKeys && node.Index >= 0, fmt.Sprintf("(sets $%d)", node.Index+1))
 	addWord(node.HasSharedKey, "by Key Range")
 	return strings.Join(words, " ")
 }

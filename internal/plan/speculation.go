@@ -39,6 +39,7 @@ func NewLeadingRows(input *Node, parameterIndex int, peerKeys []SortKey) *Node {
 
 // NewCandidateKeys returns the distinct rows of input, which a lookup join then reads. It must be in the first input of a
 // Speculation, which it abandons before the first of those reads if they are too many.
-func NewCandidateKeys(input *Node) *Node {
-	return &Node{Kind: KindCandidateKeys, Types: input.Types, Inputs: []*Node{input}}
+// Unless parameterIndex is negative, it sets that parameter to the lowest such number, at which each of its scans may stop.
+func NewCandidateKeys(input *Node, parameterIndex int) *Node {
+	return &Node{Kind: KindCandidateKeys, Types: input.Types, Inputs: []*Node{input}, Index: parameterIndex}
 }

@@ -248,4 +248,8 @@ func TestSpeculationYieldsToACheapPlan(t *testing.T) {
 		_, plan := countReadRows(t, subject, sql)
 		require.NotRegexp(t, `Get on payments\n.*\n *Actual: rows=\d{4}|Retry`, plan)
 	}
+	// The attempt reads no more index entries than its budget allows lookups.
+	_, plan := countReadRows(t, subject, "SELECT id FROM payments WHERE lower(email) LIKE 'u%' ORDER BY id LIMIT 5")
+	require.Contains(t, plan, "Abandoned")
+	require.Regexp(t, `Partial Limit\n *Count: \$1\n *Actual: rows=2001\n *-> Ordered Scan on payments_lower_idx`, plan)
 }

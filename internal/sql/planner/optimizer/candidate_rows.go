@@ -126,7 +126,7 @@ func (l *lowering) lowerCandidateJoin(j joinInputs, candidates *candidateLookup,
 		inputs := joinInputs{left: logical.New(logical.Distinct{Keys: p.leftKeys}, nil, batch), join: plan.Join{Kind: plan.InnerJoin}}
 		sources = append(sources, l.lowerLookupJoin(inputs, p.lookup, keyRequest))
 	}
-	rightRequest := request{columns: r.columns, candidateKeys: new(l.uniteKeys(candidates.scan, sources))}
+	rightRequest := request{columns: r.columns, candidateKeys: new(l.uniteKeys(candidates.scan, sources, -1))}
 	right := l.lower(j.right, rightRequest).prune(r.columns)
 	right.node = runIf(l.newCompiler(nil).Apply(j.guard), right.node)
 	j.join.Alternatives = listAlternativeKeys(j)
@@ -136,8 +136,8 @@ func (l *lowering) lowerCandidateJoin(j joinInputs, candidates *candidateLookup,
 	return left
 }
 
-// uniteKeys returns the distinct primary keys of the Scan node in sources.
-func (l *lowering) uniteKeys(node *logical.Node, sources []stream) stream {
+// uniteKeys returns the distinct primary keys of the Scan node in sources. parameterIndex is that of plan.NewCandidateKeys.
+func (l *lowering) uniteKeys(node *logical.Node, sources []stream, parameterIndex int) stream {
 	l.speculation.isUsed = true
 	keyColumns := node.ListKeyColumns()
 	inputs := make([]*plan.Node, len(sources))
@@ -149,7 +149,7 @@ func (l *lowering) uniteKeys(node *logical.Node, sources []stream) stream {
 	if len(inputs) > 1 {
 		united = plan.NewUnionAll(inputs...)
 	}
-	return stream{node: plan.NewCandidateKeys(united), layout: keyColumns}
+	return stream{node: plan.NewCandidateKeys(united, parameterIndex), layout: keyColumns}
 }
 
 // lowerCandidateKeys returns the candidates of the speculative Scan node if conditions have an OR whose operands narrow
@@ -176,12 +176,21 @@ func (l *lowering) lowerCandidateKeys(node *logical.Node, conditions []*expr.Exp
 		if len(scans) == 0 || cost > readCount+scanExpressionCost || disjunction == nil && scanExpressionCost == 0 {
 			continue
 		}
+		// A scan has each key once, so one that reaches this limit abandons the plan.
+		limitID, keyColumns := l.columns.NewColumn(types.Int8), logical.CollectColumns(node.ListKeyColumns()...)
+		l.addParameter(limitID.Index)
+		limit := plan.Limit{Count: l.newCompiler(nil).Apply(limitID)}
 		var sources []stream
 		for _, scan := range scans {
-			sources = append(sources, l.lowerScan(scan.entries, scan.entryConditions, request{columns: logical.CollectColumns(node.ListKeyColumns()...), usesTable: true}))
+			// An ordered scan can stop within a segment.
+			entryRequest := request{columns: keyColumns, usesTable: true}
+			for _, column := range scan.entries.ListKeyColumns() {
+				entryRequest.order = append(entryRequest.order, plan.SortKey{Expr: column})
+			}
+			sources = append(sources, l.lowerScan(scan.entries, scan.entryConditions, entryRequest).limit(limit, keyColumns))
 		}
 		l.speculation.expressionCost += scanExpressionCost
-		return new(l.uniteKeys(node, sources))
+		return new(l.uniteKeys(node, sources, l.parameters[limitID.Index]))
 	}
 	return nil
 }
