@@ -78,6 +78,7 @@ func TestResultCacheAgreesWithRowStore(t *testing.T) {
 		drawTime := func() string {
 			return time.Date(2025, 1, 1, 0, 0, random.IntN(4*86400), 0, time.UTC).Format("'2006-01-02 15:04:05Z'")
 		}
+		comparedHitCount := 0.0
 		for round := range 30 {
 			writes := []string{
 				fmt.Sprintf("INSERT INTO payments VALUES (%d, %s, 5, 'new') ON CONFLICT DO NOTHING", random.IntN(50), drawTime()),
@@ -99,12 +100,14 @@ func TestResultCacheAgreesWithRowStore(t *testing.T) {
 			for range round % 3 {
 				runEach(f, statements)
 			}
+			previousHitCount := f.SumCounters()[resultHitsMetric]
 			actual := runEach(f, statements)
+			comparedHitCount += f.SumCounters()[resultHitsMetric] - previousHitCount
 			f.First.Run("SET LOCAL tessel.use_segments = off")
 			require.Equal(t, runEach(f, statements), actual, strings.Join(statements, "\n"))
 			f.First.Run("ROLLBACK")
 		}
-		require.Greater(t, f.SumCounters()[resultHitsMetric], 10.0)
+		require.Greater(t, comparedHitCount, 100.0, "cached results in the compared runs")
 	})
 }
 
