@@ -99,10 +99,10 @@ func (s *sampler) findLockHolders(ctx context.Context, stores []*protocol.StoreA
 
 // addSessionLocks returns one holder for each session. The oldest is first.
 func addSessionLocks(holders []lockHolder, locks []activity.SessionLock, now time.Time) []lockHolder {
-	// The prewrites of a table lock count only if no gateway has listed that.
+	// The prewrites of a table lock count only if no gateway has listed that. The row locks in their span are those of definitions.
 	holders = slices.DeleteFunc(holders, func(holder lockHolder) bool {
 		return catalog.GetTableLockSpan().ContainsKey(holder.oldest.FirstKey) &&
-			slices.ContainsFunc(locks, func(lock activity.SessionLock) bool { return lock.Owner == holder.LockOwner })
+			(holder.rowLockCount > 0 || slices.ContainsFunc(locks, func(lock activity.SessionLock) bool { return lock.Owner == holder.LockOwner }))
 	})
 	for i, lock := range locks {
 		oldest := &protocol.HeldLocks{StartTs: lock.GrantTs, AgeSeconds: max(now.Sub(protocol.Timestamp(lock.GrantTs).Time()), 0).Seconds()}

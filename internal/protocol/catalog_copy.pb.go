@@ -164,14 +164,16 @@ func (x *CatalogCopy) GetIncompleteCopies() []byte {
 
 // CatalogLockSnapshot has the fields of catalog.LockSnapshot.
 type CatalogLockSnapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Watermark     uint64                 `protobuf:"varint,1,opt,name=watermark,proto3" json:"watermark,omitempty"`
-	StartTs       uint64                 `protobuf:"varint,2,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
-	EndTs         uint64                 `protobuf:"varint,3,opt,name=end_ts,json=endTs,proto3" json:"end_ts,omitempty"`
-	Holder        uint64                 `protobuf:"varint,4,opt,name=holder,proto3" json:"holder,omitempty"`
-	LockedIds     []uint32               `protobuf:"varint,5,rep,packed,name=locked_ids,json=lockedIds,proto3" json:"locked_ids,omitempty"`
-	IntendedIds   []uint32               `protobuf:"varint,6,rep,packed,name=intended_ids,json=intendedIds,proto3" json:"intended_ids,omitempty"`
-	IsSettled     bool                   `protobuf:"varint,7,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Watermark   uint64                 `protobuf:"varint,1,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	StartTs     uint64                 `protobuf:"varint,2,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	EndTs       uint64                 `protobuf:"varint,3,opt,name=end_ts,json=endTs,proto3" json:"end_ts,omitempty"`
+	Holder      uint64                 `protobuf:"varint,4,opt,name=holder,proto3" json:"holder,omitempty"`
+	LockedIds   []uint32               `protobuf:"varint,5,rep,packed,name=locked_ids,json=lockedIds,proto3" json:"locked_ids,omitempty"`
+	IntendedIds []uint32               `protobuf:"varint,6,rep,packed,name=intended_ids,json=intendedIds,proto3" json:"intended_ids,omitempty"`
+	IsSettled   bool                   `protobuf:"varint,7,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
+	// Empty, or parallel to intended_ids.
+	IntentHolders []uint64 `protobuf:"varint,8,rep,packed,name=intent_holders,json=intentHolders,proto3" json:"intent_holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +257,13 @@ func (x *CatalogLockSnapshot) GetIsSettled() bool {
 	return false
 }
 
+func (x *CatalogLockSnapshot) GetIntentHolders() []uint64 {
+	if x != nil {
+		return x.IntentHolders
+	}
+	return nil
+}
+
 var File_catalog_copy_proto protoreflect.FileDescriptor
 
 const file_catalog_copy_proto_rawDesc = "" +
@@ -270,7 +279,7 @@ const file_catalog_copy_proto_rawDesc = "" +
 	"\trelations\x18\x04 \x03(\fR\trelations\x12\x14\n" +
 	"\x05roles\x18\x05 \x03(\fR\x05roles\x12@\n" +
 	"\rlock_snapshot\x18\x06 \x01(\v2\x1b.tessel.CatalogLockSnapshotR\flockSnapshot\x12+\n" +
-	"\x11incomplete_copies\x18\a \x01(\fR\x10incompleteCopies\"\xde\x01\n" +
+	"\x11incomplete_copies\x18\a \x01(\fR\x10incompleteCopies\"\x85\x02\n" +
 	"\x13CatalogLockSnapshot\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x04R\twatermark\x12\x19\n" +
 	"\bstart_ts\x18\x02 \x01(\x04R\astartTs\x12\x15\n" +
@@ -280,7 +289,8 @@ const file_catalog_copy_proto_rawDesc = "" +
 	"locked_ids\x18\x05 \x03(\rR\tlockedIds\x12!\n" +
 	"\fintended_ids\x18\x06 \x03(\rR\vintendedIds\x12\x1d\n" +
 	"\n" +
-	"is_settled\x18\a \x01(\bR\tisSettledB\x1aZ\x18tessel/internal/protocolb\x06proto3"
+	"is_settled\x18\a \x01(\bR\tisSettled\x12%\n" +
+	"\x0eintent_holders\x18\b \x03(\x04R\rintentHoldersB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
 	file_catalog_copy_proto_rawDescOnce sync.Once

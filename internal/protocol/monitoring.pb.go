@@ -996,7 +996,7 @@ func (x *GatewayCall) GetListsWaitingSessions() bool {
 // TableDrain announces a table lock, and asks for the open transactions that it would fail.
 type TableDrain struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The start_ts with which the caller excludes other holders of table locks.
+	// The start_ts of the caller's first intent, which identifies it as a holder.
 	HolderTs uint64 `protobuf:"varint,1,opt,name=holder_ts,json=holderTs,proto3" json:"holder_ts,omitempty"`
 	// A timestamp that was issued after the prewrite of the lock's intent.
 	IntentTs uint64 `protobuf:"varint,2,opt,name=intent_ts,json=intentTs,proto3" json:"intent_ts,omitempty"`
@@ -1066,8 +1066,10 @@ type TableDrainStatus struct {
 	TimeoutMs uint64 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// The relation IDs of the other tables in which writers that the intent has stopped may hold row locks.
 	BlockingTableIds []uint32 `protobuf:"varint,3,rep,packed,name=blocking_table_ids,json=blockingTableIds,proto3" json:"blocking_table_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set from release 0.5.2 on: the commits of the gateway's changes check the table locks of other holders.
+	AllowsConcurrentHolders bool `protobuf:"varint,4,opt,name=allows_concurrent_holders,json=allowsConcurrentHolders,proto3" json:"allows_concurrent_holders,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *TableDrainStatus) Reset() {
@@ -1119,6 +1121,13 @@ func (x *TableDrainStatus) GetBlockingTableIds() []uint32 {
 		return x.BlockingTableIds
 	}
 	return nil
+}
+
+func (x *TableDrainStatus) GetAllowsConcurrentHolders() bool {
+	if x != nil {
+		return x.AllowsConcurrentHolders
+	}
+	return false
 }
 
 // GatewayAnswer is one gateway's response to a GatewayCall.
@@ -1557,12 +1566,13 @@ const file_monitoring_proto_rawDesc = "" +
 	"TableDrain\x12\x1b\n" +
 	"\tholder_ts\x18\x01 \x01(\x04R\bholderTs\x12\x1b\n" +
 	"\tintent_ts\x18\x02 \x01(\x04R\bintentTs\x12\x1b\n" +
-	"\ttable_ids\x18\x03 \x03(\rR\btableIds\"\x82\x01\n" +
+	"\ttable_ids\x18\x03 \x03(\rR\btableIds\"\xbe\x01\n" +
 	"\x10TableDrainStatus\x12!\n" +
 	"\fwriter_count\x18\x01 \x01(\rR\vwriterCount\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\x04R\ttimeoutMs\x12,\n" +
-	"\x12blocking_table_ids\x18\x03 \x03(\rR\x10blockingTableIds\"\xad\x04\n" +
+	"\x12blocking_table_ids\x18\x03 \x03(\rR\x10blockingTableIds\x12:\n" +
+	"\x19allows_concurrent_holders\x18\x04 \x01(\bR\x17allowsConcurrentHolders\"\xad\x04\n" +
 	"\rGatewayAnswer\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12!\n" +
 	"\fgateway_name\x18\x02 \x01(\tR\vgatewayName\x12\x1d\n" +

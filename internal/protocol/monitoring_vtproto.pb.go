@@ -353,6 +353,7 @@ func (m *TableDrainStatus) CloneVT() *TableDrainStatus {
 	r := new(TableDrainStatus)
 	r.WriterCount = m.WriterCount
 	r.TimeoutMs = m.TimeoutMs
+	r.AllowsConcurrentHolders = m.AllowsConcurrentHolders
 	if rhs := m.BlockingTableIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1469,6 +1470,16 @@ func (m *TableDrainStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowsConcurrentHolders {
+		i--
+		if m.AllowsConcurrentHolders {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.BlockingTableIds) > 0 {
 		var pksize2 int
 		for _, num := range m.BlockingTableIds {
@@ -2221,6 +2232,9 @@ func (m *TableDrainStatus) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.AllowsConcurrentHolders {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5011,6 +5025,26 @@ func (m *TableDrainStatus) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field BlockingTableIds", wireType)
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsConcurrentHolders", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsConcurrentHolders = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -157,3 +157,11 @@ func (b *writeBuffer) copyBytes(source []byte) []byte {
 	b.arena = b.arena[length:]
 	return copied
 }
+
+// RenewRead makes the buffered put or deletion of key conflict only with commits after the current snapshot, whose row the caller has accounted for.
+func (t *Transaction) RenewRead(key keys.Key) {
+	if mutation, isBuffered := t.buffer.get(key); isBuffered {
+		mutation.ReadTS = t.chooseReadTS(mutation)
+		t.buffer.mutations.set(mutation)
+	}
+}

@@ -32,7 +32,7 @@ func TestTableLockBlocksOnlyTheWritersThatUseItsTable(t *testing.T) {
 				for _, sql := range []string{
 					harness.InsertAccount, "DELETE FROM accounts WHERE id = 9", harness.ReadBalance + " FOR UPDATE", "INSERT INTO debits SELECT id FROM accounts",
 					harness.ReadBalance + "; INSERT INTO debits VALUES (1)", "INSERT INTO debits VALUES (1);" + harness.ReadBalance,
-					"LOCK accounts IN ROW EXCLUSIVE MODE", "CREATE TABLE fees (id int)",
+					"LOCK accounts IN ROW EXCLUSIVE MODE", "CREATE TABLE fees (id int REFERENCES accounts)",
 				} {
 					requireBlocked(f.Second, sql)
 				}

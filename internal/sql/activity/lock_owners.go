@@ -2,8 +2,10 @@ package activity
 
 import (
 	"context"
+	"slices"
 
 	"tessel/internal/protocol"
+	"tessel/internal/txn"
 )
 
 // LockOwner is the session behind a lock. ProcessID is 0 and User empty for the commit of a batch or of the gateway itself.
@@ -35,6 +37,10 @@ func (t *Tracker) claimLocks(owners []*protocol.RowLockOwner) (claims []*protoco
 		claim, isOwn := &protocol.LockClaim{Index: uint32(i), ProcessId: owner.GetProcessId()}, false
 		if claim.ProcessId == 0 && t.config.FindCommit != nil {
 			claim.ProcessId, isOwn = t.config.FindCommit(protocol.Timestamp(owner.GetId()))
+		}
+		if txn.GetClientProcessID(claim.ProcessId) != claim.ProcessId {
+			isOwn = slices.ContainsFunc(t.config.ReportSessionLocks(false), func(session *protocol.SessionLocks) bool { return session.ProcessId == claim.ProcessId })
+			claim.ProcessId = 0
 		}
 		var hasSession bool
 		claim.User, hasSession = t.findUser(claim.ProcessId)

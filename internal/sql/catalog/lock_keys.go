@@ -1,6 +1,11 @@
 package catalog
 
-import "tessel/internal/keys"
+import (
+	"encoding/binary"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+)
 
 // Package tablelock prewrites these keys, and never commits a value.
 
@@ -9,8 +14,22 @@ const intentSuffix = 1
 // GetTableLockSpan covers all the keys below.
 func GetTableLockSpan() keys.Span { return keys.TableSpan(tableLocksTableID) }
 
-// GetHolderKey returns the key that the one holder of table locks has. It is the lowest.
+// GetHolderKey returns the key of a holder of table locks that excludes all other changes, as each does up to release 0.5.1. It is the lowest.
 func GetHolderKey() keys.Key { return GetTableLockKey(0) }
+
+// GetHolderIDKey returns the primary key of the intents that the holder with holderTS prewrites at startTS. Releases up to 0.5.1 take
+// the last such key for GetHolderKey, and its start_ts for holderTS, so the keys descend.
+func GetHolderIDKey(holderTS, startTS protocol.Timestamp) keys.Key {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(GetHolderKey(), 0), uint64(holderTS)), ^uint64(startTS))
+}
+
+// decodeHolderID returns 0 unless key is a result of GetHolderIDKey.
+func decodeHolderID(key keys.Key) protocol.Timestamp {
+	if len(key) != len(GetHolderIDKey(0, 0)) {
+		return 0
+	}
+	return protocol.Timestamp(binary.BigEndian.Uint64(key[len(GetHolderKey())+1:]))
+}
 
 // GetTableLockKey returns the key that locks the table with the relation ID id. Its successor does too.
 func GetTableLockKey(id keys.TableID) keys.Key { return newSystemKey(tableLocksTableID, id) }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -17,6 +18,8 @@ type LockSnapshot struct {
 	// Holder is the start_ts of the lock on GetHolderKey, or 0.
 	Holder                 protocol.Timestamp
 	lockedIDs, intendedIDs []keys.TableID
+	// intentHolders is empty, or has decodeHolderID for each of intendedIDs.
+	intentHolders []protocol.Timestamp
 	// isSettled is set if the version key had no lock. The catalog then stays as at EndTS until the watermark rises.
 	isSettled bool
 }
@@ -29,6 +32,9 @@ func (c *Catalog) RaiseWatermark(ctx context.Context) error {
 	}
 	return c.meta.RaiseCatalogWatermark(ctx, now)
 }
+
+// GetStartTS returns a timestamp from before the look-ups.
+func (o *LockSnapshot) GetStartTS() protocol.Timestamp { return o.startTS }
 
 // HasLockOn reports whether one of the tables with the relation IDs tableIDs is locked.
 func (o *LockSnapshot) HasLockOn(tableIDs []keys.TableID) bool {
@@ -50,6 +56,21 @@ func (o *LockSnapshot) SelectIntended(tableIDs []keys.TableID) []keys.TableID {
 	return selectCommonIDs(tableIDs, o.intendedIDs)
 }
 
+// GetHolder returns the protocol.TableDrain.HolderTs of the last intent that was found on the table with the relation ID id, or 0.
+func (o *LockSnapshot) GetHolder(id keys.TableID) protocol.Timestamp {
+	for i, holder := range slices.Backward(o.intentHolders) {
+		if o.intendedIDs[i] == id {
+			return cmp.Or(holder, o.Holder)
+		}
+	}
+	return o.Holder
+}
+
+// HasOtherHolder reports whether there is an intent of another holder than the one with holderTS, which may be 0.
+func (o *LockSnapshot) HasOtherHolder(holderTS protocol.Timestamp) bool {
+	return slices.ContainsFunc(o.intendedIDs, func(id keys.TableID) bool { return holderTS == 0 || o.GetHolder(id) != holderTS })
+}
+
 func selectCommonIDs(a, b []keys.TableID) (common []keys.TableID) {
 	for _, id := range a {
 		if slices.Contains(b, id) {
@@ -65,10 +86,11 @@ func haveCommonID(a, b []keys.TableID) bool {
 
 func (o *LockSnapshot) addLock(lock txn.Lock) {
 	switch id := getSystemKeyID(lock.Key); {
-	case id == 0:
+	case slices.Equal(lock.Key, GetHolderKey()):
 		o.Holder = lock.StartTS
+	case id == 0:
 	case slices.Equal(lock.Key, GetTableIntentKey(id)):
-		o.intendedIDs = append(o.intendedIDs, id)
+		o.intendedIDs, o.intentHolders = append(o.intendedIDs, id), append(o.intentHolders, decodeHolderID(lock.PrimaryKey))
 	default:
 		o.lockedIDs = append(o.lockedIDs, id)
 	}

@@ -82,6 +82,7 @@ func (c *Catalog) exportCache(_ context.Context, request *protocol.CopyCatalogRe
 		LockSnapshot: &protocol.CatalogLockSnapshot{
 			Watermark: uint64(observed.watermark), StartTs: uint64(observed.startTS), EndTs: uint64(observed.EndTS), Holder: uint64(observed.Holder),
 			LockedIds: convertIDs[uint32](observed.lockedIDs), IntendedIds: convertIDs[uint32](observed.intendedIDs), IsSettled: observed.isSettled,
+			IntentHolders: convertIDs[uint64](observed.intentHolders),
 		},
 	}
 	for _, relation := range cached.byID {
@@ -127,11 +128,12 @@ func (c *Catalog) copyCache(ctx context.Context, client *transport.Client, addre
 		watermark: protocol.Timestamp(observed.Watermark), startTS: protocol.Timestamp(observed.StartTs), EndTS: protocol.Timestamp(observed.EndTs),
 		Holder: protocol.Timestamp(observed.Holder), isSettled: observed.IsSettled,
 		lockedIDs: convertIDs[keys.TableID](observed.LockedIds), intendedIDs: convertIDs[keys.TableID](observed.IntendedIds),
+		intentHolders: convertIDs[protocol.Timestamp](observed.IntentHolders),
 	})
 	return nil
 }
 
-func convertIDs[To, From ~uint32](ids []From) []To {
+func convertIDs[To, From ~uint32 | ~uint64](ids []From) []To {
 	converted := make([]To, len(ids))
 	for i, id := range ids {
 		converted[i] = To(id)

@@ -3,44 +3,77 @@ package catalog
 import (
 	"maps"
 	"slices"
-	"strings"
 
-	"tessel/internal/schema"
+	"tessel/internal/keys"
 	"tessel/internal/sql/privilege"
-	"tessel/internal/types"
 )
 
 // Rebase returns current, a committed snapshot, with the uncommitted changes that the role with the ID roleID has made in s.
-// It returns nil unless they commute with the changes up to current, and accepts only new tables, sequences and schemas.
-// An import into a new table would otherwise fail whenever another session creates a temporary table meanwhile.
+// It returns nil unless they commute with the changes up to current. The transaction must then call Editor.StoreRebasedRoles.
 func (s *Snapshot) Rebase(current *Snapshot, roleID RoleID) *Snapshot {
-	base := s.WithoutUncommittedChanges()
 	if current.version <= s.version {
 		return s
-	} else if !maps.Equal(s.roles, base.roles) {
+	}
+	base := s.WithoutUncommittedChanges()
+	changedIDs := listChangedIDs(base.byID, s.byID)
+	// An import into a new partition would otherwise fail whenever the policy adds another one meanwhile.
+	onlyAdds := !slices.ContainsFunc(changedIDs, func(id keys.TableID) bool { return base.byID[id] != nil })
+	if s.ComputeFootprint(base).conflictsWith(current.ComputeFootprint(base), onlyAdds) {
 		return nil
 	}
-	var changed []*Relation
-	for id, committed := range base.byID {
-		if s.byID[id] != committed {
+	rebased, previousPrivileges, privileges := current.cloneUncommitted(), base.ResolvePrivileges(roleID), current.ResolvePrivileges(roleID)
+	for _, id := range changedIDs {
+		rebased.remove(id)
+	}
+	for _, id := range changedIDs {
+		changed := s.byID[id]
+		if base.byID[id] == nil && (previousPrivileges.canCreate(changed) && !privileges.canCreate(changed) || onlyAdds && !current.canAddPartition(changed, base)) {
 			return nil
-		} else if !current.HasDefinitions([]*Relation{committed}) {
-			changed = append(changed, committed)
+		} else if changed != nil {
+			rebased.add(changed)
 		}
 	}
-	rebased, privileges := current.cloneUncommitted(), current.ResolvePrivileges(roleID)
-	for id, added := range s.byID {
-		if base.byID[id] != nil {
-			continue
+	for _, id := range listChangedIDs(base.roles, s.roles) {
+		if rebased.roles[id] = mergeRoles(base.roles[id], s.roles[id], current.roles[id]); rebased.roles[id] == nil {
+			delete(rebased.roles, id)
 		}
-		isTaken := func(name string) bool { return current.HasName(added.Schema, name) }
-		if added.View != nil || added.Publication != nil || added.UserType != nil || current.roles[added.Owner] == nil || !privileges.canCreate(added) ||
-			slices.ContainsFunc(added.listNames(), isTaken) || slices.ContainsFunc(changed, added.mayDependOn) || !current.canAddPartition(added, base) {
-			return nil
-		}
-		rebased.add(added)
 	}
 	return rebased
+}
+
+// mergeRoles returns the role with the changes from base to both own and other, whose footprints do not conflict. Each may be nil.
+func mergeRoles(base, own, other *Role) *Role {
+	if base == nil || own == nil {
+		return own
+	} else if other == nil {
+		return nil
+	}
+	merged := *other
+	if !base.hasAttributesOf(own) {
+		merged = *own
+	}
+	merged.Grants, merged.DropTimestamps, merged.RevokedOnPublicSchema = map[keys.TableID]privilege.Set{}, other.DropTimestamps, other.RevokedOnPublicSchema
+	maps.Copy(merged.Grants, other.Grants)
+	for _, id := range listChangedGrants(base, own) {
+		if merged.Grants[id] = own.Grants[id]; id == publicSchemaID {
+			merged.RevokedOnPublicSchema = own.RevokedOnPublicSchema
+		}
+	}
+	maps.DeleteFunc(merged.Grants, func(_ keys.TableID, granted privilege.Set) bool { return granted == 0 })
+	return &merged
+}
+
+// StoreRebasedRoles writes the changed roles again, because a rebase may have merged them with those of other transactions.
+func (e *Editor) StoreRebasedRoles() error {
+	for _, id := range listChangedIDs(e.snapshot.WithoutUncommittedChanges().roles, e.snapshot.roles) {
+		if role := e.snapshot.roles[id]; role != nil {
+			if err := e.PutRole(*role); err != nil {
+				return err
+			}
+		}
+		e.transaction.RenewRead(newSystemKey(rolesTableID, keys.TableID(id)))
+	}
+	return nil
 }
 
 func (p *Privileges) canCreate(relation *Relation) bool {
@@ -64,25 +97,4 @@ func (r *Relation) listNames() []string {
 		names = append(names, index.Name)
 	}
 	return names
-}
-
-// mayDependOn reports whether the definition of the table, sequence or schema r may refer to other.
-func (r *Relation) mayDependOn(other *Relation) bool {
-	switch {
-	case other.Namespace != nil:
-		return other.Name == r.Schema
-	case r.Sequence != nil:
-		return r.Sequence.OwnerID == other.ID
-	case r.GetParentID() == other.ID:
-		return true
-	case r.Table == nil || other.Sequence == nil && other.UserType == nil:
-		return false
-	}
-	// Quoting changes a name that has quotes.
-	mayName := func(text *string) bool {
-		return strings.ContainsAny(other.Name, `'"`) || strings.Contains(strings.ToLower(*text), strings.ToLower(other.Name))
-	}
-	return slices.ContainsFunc(r.Table.ListRowExpressions(), mayName) || slices.ContainsFunc(r.Table.Columns, func(column schema.Column) bool {
-		return mayName(&column.Default) || other.UserType != nil && (column.Domain != nil || column.Type.Kind == types.KindEnum)
-	})
 }

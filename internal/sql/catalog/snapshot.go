@@ -148,9 +148,13 @@ func (s *Snapshot) ListChangedTables() []*Relation {
 // HasDefinitions reports whether s defines each of relations in the same way.
 func (s *Snapshot) HasDefinitions(relations []*Relation) bool {
 	return !slices.ContainsFunc(relations, func(relation *Relation) bool {
-		found := s.byID[relation.ID]
-		return found == nil || found != relation && found.encoded != relation.encoded
+		return !s.byID[relation.ID].HasDefinitionOf(relation)
 	})
+}
+
+// HasDefinitionOf reports whether r, which may be nil, is the relation other, defined in the same way.
+func (r *Relation) HasDefinitionOf(other *Relation) bool {
+	return r == other || r != nil && r.encoded == other.encoded
 }
 
 // HasDataOf reports whether the names of table, an earlier definition, and of its remaining columns denote the same data in s, but for the commits of writers.
@@ -196,12 +200,16 @@ func (s *Snapshot) cloneUncommitted() *Snapshot {
 // without returns an uncommitted copy of s that lacks the relation with the ID id.
 func (s *Snapshot) without(id keys.TableID) *Snapshot {
 	changed := s.cloneUncommitted()
-	if relation := s.byID[id]; relation != nil {
-		delete(changed.byName, qualifiedName{relation.Schema, relation.Name})
-		delete(changed.byID, id)
-		changed.recordSize(relation, -1)
-	}
+	changed.remove(id)
 	return changed
+}
+
+func (s *Snapshot) remove(id keys.TableID) {
+	if relation := s.byID[id]; relation != nil {
+		delete(s.byName, qualifiedName{relation.Schema, relation.Name})
+		delete(s.byID, id)
+		s.recordSize(relation, -1)
+	}
 }
 
 // WithoutUncommittedChanges returns the committed state that s is derived from.

@@ -59,3 +59,13 @@ func RemoveQualifiers(text string) (string, error) {
 	}
 	return text, checkText(ParseExpression, text, node)
 }
+
+// ListRelationNames returns the references to relations in node, except those that the grammar keeps as plain names.
+func ListRelationNames(node *pg.Node) (names []*pg.RangeVar) {
+	visitLocations(node, func(message protoreflect.Message, _ protoreflect.FieldDescriptor) {
+		if name, isName := message.Interface().(*pg.RangeVar); isName {
+			names = append(names, name)
+		}
+	})
+	return names
+}

@@ -5,6 +5,7 @@ import (
 
 	"tessel/internal/sql/advisory"
 	"tessel/internal/sql/session/system"
+	"tessel/internal/sql/tablelock"
 	"tessel/internal/sqlerror"
 )
 
@@ -85,7 +86,7 @@ func (s *Session) releaseSessionLocks() {
 		}
 	}
 	s.undoAdvisoryCalls(firstPosition)
-	s.tableLocks.ReleaseLocks(0)
+	s.tableLocks.ReleaseLocks(tablelock.Mark{})
 }
 
 // undoAdvisoryCalls releases the grants of the calls of an earlier attempt from firstPosition on, and forgets their results.

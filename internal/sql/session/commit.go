@@ -93,7 +93,7 @@ func (s *Session) attributeToTableChange(ctx context.Context, err error) error {
 // commitRows commits a transaction that has not changed the catalog.
 func (s *Session) commitRows(ctx context.Context) (protocol.Timestamp, error) {
 	t, definitions := &s.transaction, s.engine.config.Catalog
-	s.tableLocks.ReleaseLocks(0) // A rerun may lack the change of an earlier attempt.
+	s.tableLocks.ReleaseLocks(tablelock.Mark{}) // A rerun may lack the change of an earlier attempt.
 	t.buffer.Transaction.TableLockTS = 0
 	// The check may run on another goroutine, also after a canceled Commit has returned.
 	snapshot, used, isProvisional, clock := t.snapshot, tablelock.UsedTables{Written: t.writtenTables, Reads: t.tableReads, Partitions: t.partitionReads}, t.isProvisional, t.clock

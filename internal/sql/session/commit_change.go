@@ -2,7 +2,6 @@ package session
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"tessel/internal/expr"
@@ -17,20 +16,27 @@ import (
 // Otherwise nothing may commit before the build has succeeded, so it runs first, under the lock on the table.
 
 // commitChange commits a transaction that has changed the catalog. It conflicts with every change
-// after its last rebase, so the definitions of the tables that it has written need no check. After a failure, its rerun finds the tables locked.
+// after its last rebase, so the definitions of the tables that it has written need no check, only their locks. After a failure, its rerun finds the tables locked.
 func (s *Session) commitChange(ctx context.Context) (commitTS protocol.Timestamp, err error) {
 	t, definitions := &s.transaction, s.engine.config.Catalog
-	if err = s.prepareChange(ctx); err == nil {
+	if err := s.prepareChange(ctx); err != nil {
+		return 0, err
+	}
+	defer s.tableLocks.ReleaseLocks(s.tableLocks.MarkLocks()) // A rerun must not keep the turn.
+	if err = s.rebaseInTurn(ctx); err == nil {
 		err = s.tableLocks.PrepareCommit(t.buffer.Transaction)
 	}
 	if err == nil {
 		// The check may run on another goroutine, also after a canceled Commit has returned.
 		advisoryLocks, lossCheck, snapshot, writtenTables := s.advisoryLocks, t.lossCheck, t.snapshot, t.writtenTables
+		checkUnlocked := s.tableLocks.CheckUnlocked(tablelock.UsedTables{Written: writtenTables, Reads: t.tableReads})
 		commitTS, err = t.buffer.Transaction.Commit(ctx, func(ctx context.Context, oracleCommitTS protocol.Timestamp) error {
 			if err := advisoryLocks.CheckCommit(ctx, oracleCommitTS); err != nil {
 				return err
+			} else if err := lossCheck.CheckCommit(snapshot, writtenTables); err != nil || len(writtenTables) == 0 {
+				return err
 			}
-			return lossCheck.CheckCommit(snapshot, writtenTables)
+			return checkUnlocked(ctx, oracleCommitTS)
 		})
 		s.recordTemporarySchema(commitTS, err)
 	}
@@ -47,7 +53,10 @@ func (s *Session) prepareChange(ctx context.Context) error {
 	if err := s.dropAtCommit(ctx); err != nil {
 		return err
 	}
-	if err := s.tableLocks.QueueBehindHolder(ctx, s.getWaitLimit()); err != nil {
+	if _, err := s.tableLocks.WaitForHolder(ctx, s.getWaitLimit()); err != nil {
+		return err
+	}
+	if _, err := s.tableLocks.LockDefinitions(ctx, s.computeFootprint(len(t.writtenTables) > 0), s.getWaitLimit()); err != nil {
 		return err
 	}
 	if err := s.rebaseBeforeCommit(ctx); err != nil {
@@ -78,13 +87,11 @@ func (s *Session) prepareChange(ctx context.Context) error {
 // rebaseCatalog returns current with the transaction's changes of the catalog. It fails unless these and the transaction's use of tables fit current.
 func (s *Session) rebaseCatalog(current *catalog.Snapshot) (*catalog.Snapshot, error) {
 	t := &s.transaction
-	rebased := t.snapshot.Rebase(current, s.roleID)
+	rebased := s.tableLocks.Rebase(t.snapshot, current, s.roleID)
 	if rebased == t.snapshot {
 		return rebased, nil
 	}
-	committed := t.snapshot.WithoutUncommittedChanges()
-	written := slices.DeleteFunc(slices.Clone(t.writtenTables), func(table *catalog.Relation) bool { return committed.LookupID(table.ID) == nil })
-	if rebased == nil || !current.HasDefinitions(written) {
+	if rebased == nil || !t.hasCommittedDefinitions(current, t.writtenTables) {
 		return nil, catalog.ErrTableChanged
 	}
 	if err := s.engine.config.Catalog.CheckGrowth(current, rebased); err != nil {
@@ -107,6 +114,17 @@ func (s *Session) rebaseBeforeCommit(ctx context.Context) error {
 		t.snapshot = rebased
 	}
 	return err
+}
+
+// rebaseInTurn waits until no other change is committing, and then moves the transaction past those that have.
+func (s *Session) rebaseInTurn(ctx context.Context) error {
+	t := &s.transaction
+	if _, err := s.tableLocks.LockDefinitions(ctx, catalog.GetCommitFootprint(), s.getWaitLimit()); err != nil {
+		return err
+	} else if err := s.rebaseBeforeCommit(ctx); err != nil {
+		return err
+	}
+	return s.engine.config.Catalog.NewEditor(ctx, t.buffer.Transaction, t.snapshot).StoreRebasedRoles()
 }
 
 // buildCommitted builds the indexes and constraints that the committed changes of snapshot have left pending, which are those of one table.

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/tablelock"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 )
@@ -19,7 +20,7 @@ type savepointMark struct {
 	portalCount int
 	// writtenTableCount is the length of transaction.writtenTables.
 	writtenTableCount int
-	tableLockMark     int
+	tableLockMark     tablelock.Mark
 	advisoryCallCount int
 }
 

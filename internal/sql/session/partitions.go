@@ -53,7 +53,7 @@ func (u partitionUser) UsePartition(table *catalog.Relation) error {
 	}
 	s.mu.Unlock()
 	u.ObservePartition(table.GetOID()) // Unlike a write, a read outlasts ROLLBACK TO.
-	if err := u.Cluster().Catalog.CheckTableIntact(table.Table); err != nil || s.tableLocks.HasLockedTables() {
+	if err := u.Cluster().Catalog.CheckTableIntact(table.Table); err != nil || s.tableLocks.IsHolder() {
 		return err // A holder has locked all partitions before the statement.
 	}
 	checkedTS, hasWaited, err := s.tableLocks.UseTables(u.ctx, []keys.TableID{table.ID}, s.getWaitLimit())

@@ -1,17 +1,21 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/keys"
+	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/parser"
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sql/session/ddl"
 	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/sql/tablelock"
+	"tessel/internal/txn"
 )
 
 // PostgreSQL's numbers of the modes of LOCK. The two between them are those of writers.
@@ -58,12 +62,14 @@ func (x *execution) admitWithRelated(targets []*catalog.Relation, tableIDs []key
 // has a newer snapshot, and must resolve its names again.
 func (x *execution) admitStatement(targets []*catalog.Relation, tableIDs []keys.TableID, limit tablelock.WaitLimit) (isOutdated bool, err error) {
 	s, t := x.session, &x.session.transaction
-	if !s.tableLocks.HasLockedTables() && s.tableLocks.IsHolder() && slices.ContainsFunc(targets, t.isShared) {
-		s.tableLocks.ReleaseLocks(0) // This rerun has only queued behind a holder, and may wait for a row whose owner would wait for it.
+	if !s.tableLocks.IsHolder() && len(targets) > 0 {
+		s.tableLocks.ReleaseLocks(tablelock.Mark{}) // This rerun may wait for a row whose owner would wait for its definition locks.
 	}
 	switch s.updateTableLockTS(); {
-	case s.tableLocks.HasLockedTables():
-		return x.lockTables(t.snapshot.AddPartitions(targets), limit)
+	case s.tableLocks.IsHolder():
+		footprint := catalog.Footprint{}
+		t.addUsedTables(footprint, tableIDs...)
+		return x.lockTables(t.snapshot.AddPartitions(targets), footprint, limit)
 	case s.tableLocks.IsWriter():
 	case len(targets) == 0 || x.checkWritable("") != nil:
 		return false, nil
@@ -87,7 +93,7 @@ func (x *execution) admitStatement(targets []*catalog.Relation, tableIDs []keys.
 // updateTableLockTS tells the transaction whether table locks replace its row locks.
 func (s *Session) updateTableLockTS() {
 	transaction := s.transaction.buffer.Transaction
-	if transaction.TableLockTS = 0; s.tableLocks.HasLockedTables() {
+	if transaction.TableLockTS = 0; s.tableLocks.IsHolder() {
 		transaction.TableLockTS = s.tableLocks.GetLockTS()
 	}
 }
@@ -106,31 +112,87 @@ func excludesWriters(snapshot *catalog.Snapshot, table *catalog.Relation) bool {
 
 // waitForUsedTables precedes a commit or a rerun. It waits for the locks that others have taken since the transaction's statements.
 func (s *Session) waitForUsedTables(ctx context.Context) (err error) {
-	if s.tableLocks.IsWriter() && !s.tableLocks.HasLockedTables() {
+	if s.tableLocks.IsWriter() && !s.tableLocks.IsHolder() {
 		_, _, err = s.tableLocks.UseTables(ctx, nil, s.getWaitLimit())
 	}
 	return err
 }
 
-// lockTables locks those of tables that other transactions can write. isOutdated is as in admitStatement.
-func (x *execution) lockTables(tables []*catalog.Relation, limit tablelock.WaitLimit) (isOutdated bool, err error) {
-	s, t := x.session, &x.session.transaction
-	tables = slices.DeleteFunc(slices.Clone(tables), func(table *catalog.Relation) bool { return !t.isShared(table) })
-	// A holder requests no row lock, so it could not keep other increments from the rows of a table that it has not locked.
-	if len(tables) > 0 && !s.tableLocks.IsHolder() {
-		if err := t.buffer.Transaction.LockIncrementedRows(x.ctx); err != nil {
-			return false, err
+// addUsedTables adds those of the tables with the relation IDs tableIDs that other transactions can change.
+func (t *transaction) addUsedTables(footprint catalog.Footprint, tableIDs ...keys.TableID) {
+	for _, id := range tableIDs {
+		if table := t.snapshot.WithoutUncommittedChanges().LookupID(id); table != nil && !table.IsTemporary() {
+			footprint.AddTables(protocol.RowLockShared, id)
 		}
 	}
-	isNew, err := s.tableLocks.LockTables(x.ctx, tables, limit)
-	s.updateTableLockTS()
-	if err != nil || !isNew {
+}
+
+// computeFootprint returns the footprint of all of the transaction's changes. With includesUse, it has the tables that it has used too.
+func (s *Session) computeFootprint(includesUse bool) catalog.Footprint {
+	t := &s.transaction
+	footprint := t.snapshot.ComputeFootprint(t.snapshot.WithoutUncommittedChanges())
+	if includesUse {
+		t.addUsedTables(footprint, s.tableLocks.ListUsedTables()...)
+		for _, read := range t.tableReads {
+			t.addUsedTables(footprint, read.Table.ID)
+		}
+	}
+	return footprint
+}
+
+// lockTables is acquireLocks, and then renews the snapshot. isOutdated is as in admitStatement.
+func (x *execution) lockTables(tables []*catalog.Relation, footprint catalog.Footprint, limit tablelock.WaitLimit) (isOutdated bool, err error) {
+	if isNew, err := x.acquireLocks(tables, footprint, limit); err != nil || !isNew {
 		return false, err
 	}
 	if isOutdated, err = x.renewSnapshot(); err != nil || isOutdated {
 		return isOutdated, err
 	}
-	return false, x.Cluster().Catalog.CheckUnchanged(x.ctx, t.snapshot, s.tableLocks.GetLockTS())
+	return false, x.checkLockedTables(tables)
+}
+
+// acquireLocks locks footprint, and those of tables that other transactions can write. isNew is that of tablelock.Participant.LockTables.
+func (x *execution) acquireLocks(tables []*catalog.Relation, footprint catalog.Footprint, limit tablelock.WaitLimit) (isNew bool, err error) {
+	s, t := x.session, &x.session.transaction
+	tables = slices.DeleteFunc(slices.Clone(tables), func(table *catalog.Relation) bool { return !t.isShared(table) })
+	switch {
+	case s.tableLocks.IsHolder():
+	case len(tables) > 0:
+		// A holder requests no row lock, so it could not keep other increments from the rows of a table that it has not locked.
+		if err := t.buffer.Transaction.LockIncrementedRows(x.ctx); err != nil {
+			return false, err
+		}
+		footprint = s.computeFootprint(true)
+	default:
+		if hasHolders, err := s.tableLocks.HasOtherHolders(x.ctx); !hasHolders {
+			return false, err
+		}
+	}
+	isNew, err = s.tableLocks.LockTables(x.ctx, tables, footprint, limit)
+	s.updateTableLockTS()
+	return isNew, err
+}
+
+// checkLockedTables fails with catalog.ErrTableChanged if the statement's catalog is older than the lock of tables, and differs in them or in
+// what the transaction depends on.
+func (x *execution) checkLockedTables(tables []*catalog.Relation) error {
+	s, t, lockTS := x.session, &x.session.transaction, x.session.tableLocks.GetLockTS()
+	if lockTS <= t.buffer.Transaction.GetStatementTS() {
+		return nil
+	}
+	current, err := s.getCatalogAt(x.ctx, lockTS)
+	if err == nil && !t.hasCommittedDefinitions(current.WithoutUncommittedChanges(), t.snapshot.AddPartitions(tables)) {
+		return catalog.ErrTableChanged
+	}
+	return err
+}
+
+// hasCommittedDefinitions reports whether current defines tables as the transaction's catalog did before its own changes.
+func (t *transaction) hasCommittedDefinitions(current *catalog.Snapshot, tables []*catalog.Relation) bool {
+	return !slices.ContainsFunc(tables, func(table *catalog.Relation) bool {
+		committed := t.snapshot.WithoutUncommittedChanges().LookupID(table.ID)
+		return committed != nil && !current.LookupID(table.ID).HasDefinitionOf(committed)
+	})
 }
 
 // renewSnapshot follows a wait. If the isolation level allows, it moves the statement to the present. If that is the
@@ -152,29 +214,73 @@ func (x *execution) renewSnapshot() (isOutdated bool, err error) {
 	return x.snapshot != previous, x.refreshPrivileges(false)
 }
 
-// changeTables is editCatalog, and then locks the changed tables. It calls edit again if that has replaced the transaction's snapshot.
+// changeTables is editCatalog, and then locks what that has changed. It calls edit again if the catalog has changed meanwhile.
 func (x *execution) changeTables(command string, edit func(*catalog.Editor) error) error {
 	s := x.session
 	if err := x.checkWritable(command); err != nil {
 		return err
 	}
-	// The commit of a holder would conflict with this change.
+	// The commit of an exclusive holder would conflict with this change.
 	if hasWaited, err := s.tableLocks.WaitForHolder(x.ctx, s.getWaitLimit()); err != nil {
 		return err
 	} else if hasWaited {
 		s.DiscardSpareSnapshot()
 		s.transaction.followsDirectWrite = false
 	}
-	for {
-		if err := x.editCatalog(command, edit); err != nil {
-			return err
+	// Only a holder makes others wait, so that an open CREATE TABLE or GRANT delays no REVOKE.
+	defer func(mark tablelock.Mark) {
+		if !s.tableLocks.IsHolder() {
+			s.tableLocks.ReleaseLocks(mark)
 		}
-		if isOutdated, err := x.lockTables(x.snapshot.ListChangedTables(), s.getWaitLimit()); err != nil || !isOutdated {
+	}(s.tableLocks.MarkLocks())
+	for {
+		if isOutdated, err := x.editAndLock(command, edit); !isOutdated {
 			return err
 		}
 		x.writer.Reset()
 		x.texts = nil
 	}
+}
+
+// editAndLock is one attempt of changeTables. With isOutdated, it has undone edit.
+func (x *execution) editAndLock(command string, edit func(*catalog.Editor) error) (isOutdated bool, err error) {
+	t := &x.session.transaction
+	var earlier *catalog.Snapshot
+	var writes txn.Savepoint
+	editErr := x.editCatalog(command, func(editor *catalog.Editor) error {
+		earlier, writes = editor.Snapshot(), t.buffer.Transaction.Savepoint()
+		return edit(editor)
+	})
+	var tables []*catalog.Relation
+	footprint, edited := catalog.Footprint{}, t.snapshot
+	if editErr == nil {
+		tables, footprint = edited.ListChangedTables(), edited.ComputeFootprint(earlier)
+	} else if earlier == nil || !mayHideEarlierFailure(x.ctx, editErr) {
+		return false, editErr
+	} else {
+		// The statement may depend on the uncommitted change of a table that it names.
+		for _, name := range parser.ListRelationNames(x.prepared.statement.Node) {
+			if table, err := ddl.LookupRelation(earlier, x.SearchPath(), name, "table"); err == nil {
+				t.addUsedTables(footprint, table.ID)
+			}
+		}
+	}
+	if isNew, err := x.acquireLocks(tables, footprint, x.session.getWaitLimit()); err != nil || !isNew {
+		return false, cmp.Or(err, editErr)
+	}
+	t.snapshot, x.snapshot = earlier, earlier
+	if isOutdated, err = x.renewSnapshot(); err != nil {
+		return false, err
+	} else if isOutdated {
+		if !x.hasOpenedTransaction {
+			t.buffer.RollbackTo(writes)
+		}
+		return true, nil
+	}
+	if t.snapshot, x.snapshot = edited, edited; editErr != nil {
+		return false, editErr
+	}
+	return false, x.checkLockedTables(tables)
 }
 
 // runLock runs LOCK TABLE. A lock that excludes writers is a change of the definitions, so that it also orders a writer which outlasts the drain.
@@ -198,7 +304,7 @@ func (x *execution) runLock(node *pg.LockStmt) error {
 		if node.Mode < shareUpdateExclusiveMode {
 			isOutdated, err = x.admitStatement(tables, tableIDs, limit)
 		} else if err = x.checkWritable(command); err == nil {
-			if isOutdated, err = x.lockTables(tables, limit); err == nil && !isOutdated {
+			if isOutdated, err = x.lockTables(tables, catalog.Footprint{}, limit); err == nil && !isOutdated {
 				err = x.editCatalogUnchecked(command, func(editor *catalog.Editor) error { return countLocks(editor, tables) })
 			}
 		}

@@ -91,7 +91,7 @@ func (t *transaction) recordRewrite(table *catalog.Relation, assignedColumns []i
 func (t *transaction) countRewrites(editor *catalog.Editor) error {
 	for _, committed := range t.snapshot.WithoutUncommittedChanges().AddPartitions(t.snapshot.ListChangedTables()) {
 		current := t.snapshot.LookupID(committed.ID)
-		if current != nil && (slices.Contains(t.rewrittenIDs, committed.ID) || slices.Contains(t.writtenTables, committed)) {
+		if current != nil && (slices.Contains(t.rewrittenIDs, committed.ID) || slices.ContainsFunc(t.writtenTables, committed.HasDefinitionOf)) {
 			rewritten := *current
 			rewritten.RewriteCount++
 			if err := editor.Put(rewritten); err != nil {

@@ -32,6 +32,12 @@
 // only new writers, and asks the gateways until the open ones have ended, or none has for a timeout. The intent spreads to the
 // tables in which stopped writers hold rows, because the open ones may need those. Safety depends on none of that.
 //
-// No wait forms a cycle. One transaction at a time holds locks. It locks each table whose rows it writes, so
-// it needs no row locks, and it does not wait for a writer that waits for it.
+// A holder locks each table whose rows it writes, so it needs no row locks, and it does not wait for a writer that waits for it.
+//
+// # Several holders
+//
+// The intent of a table excludes its other holders. A change is also a writer of the tables that it has used and not locked, so
+// its commit takes the writer's steps for those. All changes write the version key of the catalog, so they commit one after the other.
+// Each is first moved past its predecessors, which fails unless their footprints are compatible. Definition locks make a
+// change wait for a holder instead, and they are in the search for deadlocks.
 package tablelock

@@ -1,6 +1,7 @@
 package tablelock
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -17,9 +18,12 @@ var errLockExpired = catalog.NewConflict("The lock on a table that this transact
 
 // grant is the result of one call of LockTables.
 type grant struct {
-	tableIDs []keys.TableID
-	// lock is nil without tables.
+	tableIDs     []keys.TableID
 	intent, lock *heldPrewrite
+	// allowsRebase is false if a gateway may run release 0.5.1 or an earlier one, whose changes ignore the locks of a concurrent holder.
+	// exclusion then has catalog.GetHolderKey, unless another prewrite has.
+	allowsRebase bool
+	exclusion    *heldPrewrite
 	// drainedTS was issued after the last commit of a writer of the tables.
 	drainedTS protocol.Timestamp
 }
@@ -27,7 +31,7 @@ type grant struct {
 func releaseGrants(grants ...grant) {
 	var releases sync.WaitGroup
 	for _, released := range grants {
-		for _, held := range []*heldPrewrite{released.intent, released.lock} {
+		for _, held := range []*heldPrewrite{released.intent, released.lock, released.exclusion} {
 			if held != nil {
 				releases.Go(held.release)
 			}
@@ -36,12 +40,16 @@ func releaseGrants(grants ...grant) {
 	releases.Wait()
 }
 
-// IsHolder reports whether p excludes other schema changes. Its locks may have expired.
+// IsHolder reports whether p holds the lock of any table. Its locks may have expired.
 func (p *Participant) IsHolder() bool { return len(p.grants) > 0 }
 
-// HasLockedTables reports whether p holds the lock of any table.
-func (p *Participant) HasLockedTables() bool {
-	return slices.ContainsFunc(p.grants, func(held grant) bool { return held.lock != nil })
+// Rebase is catalog.Snapshot.Rebase for changed, the catalog of the transaction of p.
+func (p *Participant) Rebase(changed, current *catalog.Snapshot, roleID catalog.RoleID) *catalog.Snapshot {
+	rebased := changed.Rebase(current, roleID)
+	if rebased != changed && p.IsHolder() && !p.grants[0].allowsRebase {
+		return nil
+	}
+	return rebased
 }
 
 // getDrainedTS returns the grant.drainedTS of the table with the relation ID tableID, or 0 if p has not locked it.
@@ -62,89 +70,109 @@ func (p *Participant) GetLockTS() protocol.Timestamp {
 	return p.grants[len(p.grants)-1].drainedTS
 }
 
+// Mark is a position in the sequence of a participant's locks. The zero value precedes all.
+type Mark struct {
+	grantCount      int
+	definitionLocks txn.LockMark
+}
+
 // MarkLocks returns the argument with which ReleaseLocks keeps the present locks.
-func (p *Participant) MarkLocks() int { return len(p.grants) }
+func (p *Participant) MarkLocks() Mark {
+	if p.definitionLocks == nil {
+		return Mark{grantCount: len(p.grants)}
+	}
+	return Mark{len(p.grants), p.definitionLocks.MarkLocks()}
+}
 
 // ReleaseLocks releases the locks that p has acquired since MarkLocks returned mark.
-func (p *Participant) ReleaseLocks(mark int) {
-	if len(p.grants) > mark {
-		releaseGrants(p.grants[mark:]...)
-		p.grants = slices.Delete(p.grants, mark, len(p.grants))
+func (p *Participant) ReleaseLocks(mark Mark) {
+	if len(p.grants) > mark.grantCount {
+		releaseGrants(p.grants[mark.grantCount:]...)
+		p.grants = slices.Delete(p.grants, mark.grantCount, len(p.grants))
+	}
+	if len(p.grants) == 0 && p.holderTS != 0 {
+		p.holderTS = 0
+		p.writer.setHolder(false)
+	}
+	if p.definitionLocks != nil && mark.definitionLocks == 0 {
+		p.definitionLocks.Close()
+		p.definitionLocks = nil
+	} else if p.definitionLocks != nil {
+		p.definitionLocks.ReleaseUnwrittenLocks(mark.definitionLocks)
 	}
 }
 
-// LockTables locks those of tables that p does not hold yet, and reports whether there were any. A temporary table has no other writer.
-func (p *Participant) LockTables(ctx context.Context, tables []*catalog.Relation, limit WaitLimit) (isNew bool, err error) {
+// LockTables locks footprint, to which it adds the definitions of tables, and then those of tables that p does not hold yet. A temporary
+// table has no other writer. isNew is set if there were any, or if it has waited.
+func (p *Participant) LockTables(ctx context.Context, tables []*catalog.Relation, footprint catalog.Footprint, limit WaitLimit) (isNew bool, err error) {
 	var tableIDs []keys.TableID
 	for _, table := range tables {
 		if p.getDrainedTS(table.ID) == 0 && !table.IsTemporary() {
 			tableIDs = append(tableIDs, table.ID)
 		}
 	}
-	if len(tableIDs) == 0 {
-		return false, nil
-	}
 	slices.Sort(tableIDs)
-	return true, p.addGrant(ctx, slices.Compact(tableIDs), limit)
+	footprint.AddTables(protocol.RowLockExclusive, tableIDs...)
+	mark := p.MarkLocks()
+	if len(tableIDs) > 0 {
+		_, err = p.WaitForHolder(ctx, limit)
+	}
+	if err == nil {
+		isNew, err = p.LockDefinitions(ctx, footprint, limit)
+	}
+	if err == nil && len(tableIDs) > 0 {
+		isNew, err = true, p.addGrant(ctx, slices.Compact(tableIDs), limit)
+	}
+	if err != nil {
+		p.ReleaseLocks(mark)
+	}
+	return isNew, err
 }
 
-// QueueBehindHolder precedes the commit of a change that locks no table, which would fail a holder. If there
-// is one, it waits and makes p the next, so that later holders do not fail each rerun.
-func (p *Participant) QueueBehindHolder(ctx context.Context, limit WaitLimit) error {
-	if hasWaited, err := p.WaitForHolder(ctx, limit); err != nil || !hasWaited {
+// addGrant leaves the release of the grant to its caller, also after an error.
+func (p *Participant) addGrant(ctx context.Context, tableIDs []keys.TableID, limit WaitLimit) error {
+	intent, err := p.holdContendedIntents(ctx, tableIDs, limit)
+	if err != nil {
 		return err
 	}
-	return p.addGrant(ctx, nil, limit)
-}
-
-func (p *Participant) addGrant(ctx context.Context, tableIDs []keys.TableID, limit WaitLimit) (err error) {
-	m, added := p.manager, grant{tableIDs: tableIDs}
-	defer func() {
-		if err != nil {
-			releaseGrants(added)
-		}
-	}()
-	intentKeys := listKeys(tableIDs, catalog.GetTableIntentKey)
-	if !p.IsHolder() {
-		intentKeys = slices.Insert(intentKeys, 0, catalog.GetHolderKey())
-	}
-	if added.intent, err = p.holdContendedKeys(ctx, intentKeys, limit); err != nil {
+	p.writer.setHolder(true)
+	p.grants = append(p.grants, grant{tableIDs: tableIDs, intent: intent})
+	m, added := p.manager, &p.grants[len(p.grants)-1]
+	if err := p.drainAndLock(ctx, added, limit); err != nil {
 		return err
 	}
-	holder := added.intent.startTS
-	if p.IsHolder() {
-		holder = p.grants[0].intent.startTS
-	}
-	if p.writer.setBlocker(holder, blockedByHolder); len(tableIDs) > 0 {
-		if added.lock, err = p.drainAndLock(ctx, holder, tableIDs, limit); err != nil {
-			return err
+	if len(p.grants) == 1 && !added.allowsRebase {
+		// After a failure, other changes do not wait, and may fail this one.
+		if added.exclusion, err = p.holdKeys(ctx, func(protocol.Timestamp) []keys.Key { return []keys.Key{catalog.GetHolderKey()} }); err == nil {
+			p.recordSessionLocks(added.exclusion, catalog.GetHolderKey())
 		}
 	}
-	if err = m.catalog.RaiseWatermark(ctx); err != nil {
+	if err := m.catalog.RaiseWatermark(ctx); err != nil {
 		return err
 	}
-	getDrainedTS := m.waitForCheckedCommits
-	if len(tableIDs) == 0 {
-		getDrainedTS = m.meta.GetTimestamp
-	}
-	if added.drainedTS, err = getDrainedTS(ctx); err == nil {
-		p.grants = append(p.grants, added)
-	}
+	added.drainedTS, err = m.waitForCheckedCommits(ctx)
 	return err
 }
 
-// holdContendedKeys is holdKeys after every other holder has ended.
-func (p *Participant) holdContendedKeys(ctx context.Context, lockKeys []keys.Key, limit WaitLimit) (*heldPrewrite, error) {
-	for {
-		if _, err := p.WaitForHolder(ctx, limit); err != nil {
-			return nil, err
-		}
-		held, err := p.holdIntents(ctx, lockKeys)
+// holdContendedIntents is holdIntents after the other intents on tableIDs have ended. Those of a widened drain, or
+// of a failed gateway, come without definition locks.
+func (p *Participant) holdContendedIntents(ctx context.Context, tableIDs []keys.TableID, limit WaitLimit) (*heldPrewrite, error) {
+	for m := p.manager; ; {
+		held, err := p.holdIntents(ctx, tableIDs)
 		if !clustererror.HasType[*txn.ConflictError](err) {
 			return held, err
 		}
-		if !timeutil.Sleep(ctx, pollInterval) {
-			return nil, ctx.Err()
+		now, err := m.meta.GetTimestamp(ctx)
+		if err != nil {
+			return nil, err
+		}
+		observed, err := m.catalog.LoadLockSnapshot(ctx, now)
+		if err != nil {
+			return nil, err
+		}
+		_, hasWaited, err := p.waitWhile(ctx, limit, observed, func(observed *catalog.LockSnapshot) obstacle { return findIntents(observed, tableIDs) })
+		if err != nil || !hasWaited && !timeutil.Sleep(ctx, pollInterval) {
+			return nil, cmp.Or(err, ctx.Err())
 		}
 	}
 }
@@ -170,22 +198,22 @@ func (p *Participant) PrepareCommit(transaction *txn.Transaction) error {
 }
 
 func (p *Participant) checkLocksHeld(ctx context.Context) error {
-	if !p.HasLockedTables() {
+	if !p.IsHolder() {
 		return nil
 	}
 	found, err := p.manager.transactions.ListTableLocks(ctx, catalog.GetTableLockSpan(), p.GetLockTS())
 	if err != nil || !slices.ContainsFunc(p.grants, func(held grant) bool {
-		return held.lock != nil && !slices.ContainsFunc(found, func(other txn.Lock) bool {
+		return !slices.ContainsFunc(found, func(other txn.Lock) bool {
 			return other.StartTS == held.lock.startTS && slices.Equal(other.Key, held.lock.primaryKey)
 		})
 	}) {
 		return err
 	}
-	p.ReleaseLocks(0)
+	p.ReleaseLocks(Mark{})
 	return errLockExpired
 }
 
-// RunChange is Catalog.RunChange after the present holder. It locks tables, so that their open writers commit first.
+// RunChange is Catalog.RunChange for an edit of tables, or of temporary objects. It locks tables, so that their open writers commit first.
 // processID is that of NewParticipant.
 func (m *Manager) RunChange(
 	ctx context.Context, processID uint32, limit WaitLimit, edit func(context.Context, *catalog.Editor) error, tables ...*catalog.Relation,
@@ -193,10 +221,12 @@ func (m *Manager) RunChange(
 	holder := m.NewParticipant(processID)
 	defer holder.Close()
 	defer holder.EndTransaction()
-	if _, err := holder.LockTables(ctx, tables, limit); err != nil {
+	if _, err := holder.LockTables(ctx, tables, catalog.Footprint{}, limit); err != nil {
 		return err
 	}
-	if err := holder.QueueBehindHolder(ctx, limit); err != nil {
+	if _, err := holder.WaitForHolder(ctx, limit); err != nil {
+		return err
+	} else if _, err := holder.LockDefinitions(ctx, catalog.GetCommitFootprint(), WaitLimit{}); err != nil {
 		return err
 	}
 	return m.catalog.RunChange(ctx, edit)

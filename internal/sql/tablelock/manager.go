@@ -40,8 +40,12 @@ type Participant struct {
 	manager   *Manager
 	processID uint32
 	writer    writerState
-	// grants is in the order of acquisition. The first also has the key that excludes other holders.
+	// grants is in the order of acquisition.
 	grants []grant
+	// holderTS is the start_ts of its first intent, or 0.
+	holderTS protocol.Timestamp
+	// definitionLocks is nil, or a transaction that only holds those.
+	definitionLocks *txn.Transaction
 }
 
 // NewParticipant returns a participant that the caller must close. processID is that of its session, or 0.
@@ -55,7 +59,7 @@ func (m *Manager) NewParticipant(processID uint32) *Participant {
 
 // EndTransaction releases the locks of p, and ends its use of tables.
 func (p *Participant) EndTransaction() {
-	p.ReleaseLocks(0)
+	p.ReleaseLocks(Mark{})
 	p.writer.reset()
 }
 
@@ -82,7 +86,7 @@ func (m *Manager) GetDrainStatus(drain *protocol.TableDrain) *protocol.TableDrai
 	for _, id := range drain.TableIds {
 		m.intentTimestamps.Store(keys.TableID(id), max(m.getIntentTS(keys.TableID(id)), protocol.Timestamp(drain.IntentTs)))
 	}
-	status := &protocol.TableDrainStatus{}
+	status := &protocol.TableDrainStatus{AllowsConcurrentHolders: true}
 	for participant := range m.participants {
 		participant.writer.addToDrainStatus(drain, status)
 	}

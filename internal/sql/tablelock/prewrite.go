@@ -1,7 +1,9 @@
 package tablelock
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -18,30 +20,35 @@ type heldPrewrite struct {
 	release func()
 }
 
-// holdIntents is holdKeys for the keys that make others wait. It records them as session locks until their release.
-func (p *Participant) holdIntents(ctx context.Context, intentKeys []keys.Key) (*heldPrewrite, error) {
-	held, err := p.holdKeys(ctx, intentKeys)
-	if err != nil {
-		return nil, err
+// holdIntents prewrites the intents on tableIDs, whose primary key names p as their holder. The first of p sets holderTS.
+func (p *Participant) holdIntents(ctx context.Context, tableIDs []keys.TableID) (*heldPrewrite, error) {
+	held, err := p.holdKeys(ctx, func(startTS protocol.Timestamp) []keys.Key {
+		return slices.Insert(listKeys(tableIDs, catalog.GetTableIntentKey), 0, catalog.GetHolderIDKey(cmp.Or(p.holderTS, startTS), startTS))
+	})
+	if err == nil {
+		p.holderTS = cmp.Or(p.holderTS, held.startTS)
+		p.recordSessionLocks(held, listKeys(tableIDs, catalog.GetTableLockKey)...)
 	}
-	lockKeys, transactions, rollBack := make([]keys.Key, len(intentKeys)), p.manager.transactions, held.release
-	for i, key := range intentKeys {
-		lockKeys[i] = key[:len(catalog.GetTableLockKey(0))]
-	}
+	return held, err
+}
+
+// recordSessionLocks records lockKeys until the release of held.
+func (p *Participant) recordSessionLocks(held *heldPrewrite, lockKeys ...keys.Key) {
+	transactions, rollBack := p.manager.transactions, held.release
 	transactions.RecordSessionLocks(p.processID, protocol.RowLockExclusive, lockKeys...)
 	held.release = func() {
 		transactions.RecordSessionLocks(p.processID, protocol.RowLockNone, lockKeys...)
 		rollBack()
 	}
-	return held, nil
 }
 
-// holdKeys returns once the sorted lockKeys are prewritten.
-func (p *Participant) holdKeys(ctx context.Context, lockKeys []keys.Key) (*heldPrewrite, error) {
+// holdKeys returns once the sorted result of listLockKeys is prewritten.
+func (p *Participant) holdKeys(ctx context.Context, listLockKeys func(startTS protocol.Timestamp) []keys.Key) (*heldPrewrite, error) {
 	holder, err := p.manager.transactions.Begin(ctx)
 	if err != nil {
 		return nil, err
 	}
+	lockKeys := listLockKeys(holder.ReadTS())
 	holder.ProcessID = txn.GetClientProcessID(p.processID)
 	for _, key := range lockKeys {
 		// A store accepts a deletion even if its disk is nearly full.

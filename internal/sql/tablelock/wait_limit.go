@@ -35,8 +35,8 @@ type waitTimer struct {
 
 func (l WaitLimit) start() waitTimer { return waitTimer{l, time.Now()} }
 
-// sleep waits for pollInterval, and fails if the wait may not continue.
-func (t waitTimer) sleep(ctx context.Context) error {
+// check follows the discovery of a transaction that blocks the wait, and fails if that may not continue.
+func (t waitTimer) check() error {
 	if t.BeforeSleep != nil {
 		t.BeforeSleep()
 	}
@@ -45,16 +45,23 @@ func (t waitTimer) sleep(ctx context.Context) error {
 		return errLockNotAvailable
 	case t.Timeout > 0 && time.Since(t.startTime) >= t.Timeout:
 		return txn.ErrLockTimeout
-	case !timeutil.Sleep(ctx, pollInterval):
-		return ctx.Err()
 	default:
 		return nil
 	}
 }
 
+// sleep is check, and then waits for pollInterval.
+func (t waitTimer) sleep(ctx context.Context) error {
+	if err := t.check(); err != nil || timeutil.Sleep(ctx, pollInterval) {
+		return err
+	}
+	return ctx.Err()
+}
+
 // obstacle is what keeps a transaction waiting in one lock snapshot.
 type obstacle struct {
-	cause blocker
+	cause  blocker
+	holder protocol.Timestamp
 	// lockKeys has the session locks for whose holders it waits. prewriteKey is the lock or the intent of one of those.
 	lockKeys    []keys.Key
 	prewriteKey keys.Key

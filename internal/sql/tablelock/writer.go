@@ -18,8 +18,10 @@ const (
 	notBlocked blocker = iota
 	// blockedByIntent ends with an intent on one of the tables that the transaction has been admitted to.
 	blockedByIntent
-	// blockedByHolder lasts as long as the holder's lock. The holder itself has it too.
+	// blockedByHolder lasts as long as the holder's lock.
 	blockedByHolder
+	// blockedByDefinition lasts as long as another transaction's definition lock.
+	blockedByDefinition
 )
 
 // writerState is what a drain knows of a transaction. Only the session modifies it, so only that may read it without mutex.
@@ -29,10 +31,13 @@ type writerState struct {
 	tableIDs []keys.TableID
 	// admittedCount is the number of tableIDs, from the first, that the transaction has been admitted to.
 	admittedCount int
-	// awaitedHolder is the last holder for which the transaction has waited, or the transaction itself as a holder, or 0.
+	// awaitedHolder is the last holder for which the transaction has waited, or 0.
 	awaitedHolder protocol.Timestamp
-	// blocker tells whether it still waits for that holder.
-	blocker blocker
+	// blocker tells whether it still waits for that holder. It did so in a lock snapshot from observedTS on.
+	blocker    blocker
+	observedTS protocol.Timestamp
+	// isHolder is set while it holds or acquires table locks. Definition locks then protect its tables.
+	isHolder bool
 	// failureCount is the number of its attempts that schema changes have failed.
 	failureCount int
 }
@@ -53,10 +58,16 @@ func (w *writerState) addTables(tableIDs []keys.TableID) {
 	}
 }
 
-func (w *writerState) setBlocker(holder protocol.Timestamp, cause blocker) {
+func (w *writerState) setBlocker(holder protocol.Timestamp, cause blocker, observedTS protocol.Timestamp) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.awaitedHolder, w.blocker = cmp.Or(holder, w.awaitedHolder), cause
+	w.awaitedHolder, w.blocker, w.observedTS = cmp.Or(holder, w.awaitedHolder), cause, observedTS
+}
+
+func (w *writerState) setHolder(isHolder bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isHolder = isHolder
 }
 
 func (w *writerState) admitTables() {
@@ -72,7 +83,7 @@ func (w *writerState) addToDrainStatus(drain *protocol.TableDrain, status *proto
 	defer w.mutex.Unlock()
 	isDrained := func(id keys.TableID) bool { return slices.Contains(drain.TableIds, uint32(id)) }
 	switch isAwaiting := uint64(w.awaitedHolder) == drain.HolderTs; {
-	case isAwaiting && w.blocker == blockedByHolder:
+	case w.isHolder, w.blocker == blockedByDefinition, w.blocker == blockedByHolder && (isAwaiting || uint64(w.observedTS) >= drain.IntentTs):
 	case isAwaiting && w.blocker == blockedByIntent && !slices.ContainsFunc(w.tableIDs[:w.admittedCount], isDrained):
 		for _, id := range w.tableIDs[:w.admittedCount] {
 			if !slices.Contains(status.BlockingTableIds, uint32(id)) {
@@ -106,17 +117,16 @@ func (p *Participant) UseTables(ctx context.Context, tableIDs []keys.TableID, li
 		return 0, false, err
 	}
 	checkedTS, hasWaited, err = p.waitWhile(ctx, limit, observed, func(observed *catalog.LockSnapshot) obstacle {
-		isDrained := observed.HasIntentOn(w.tableIDs[:w.admittedCount]) || w.awaitedHolder != 0 && w.awaitedHolder != observed.Holder
-		switch {
-		case observed.HasLockOn(w.tableIDs):
-			lockKeys := listKeys(observed.SelectLocked(w.tableIDs), catalog.GetTableLockKey)
-			return obstacle{blockedByHolder, lockKeys, lockKeys[0]}
-		case !isDrained && observed.HasIntentOn(w.tableIDs):
-			intendedIDs := observed.SelectIntended(w.tableIDs)
-			return obstacle{blockedByIntent, listKeys(intendedIDs, catalog.GetTableLockKey), catalog.GetTableIntentKey(intendedIDs[0])}
-		default:
+		if observed.HasLockOn(w.tableIDs) {
+			lockedIDs := observed.SelectLocked(w.tableIDs)
+			lockKeys := listKeys(lockedIDs, catalog.GetTableLockKey)
+			return obstacle{blockedByHolder, observed.GetHolder(lockedIDs[0]), lockKeys, lockKeys[0]}
+		} else if !observed.HasIntentOn(w.tableIDs) || observed.HasIntentOn(w.tableIDs[:w.admittedCount]) {
 			return obstacle{}
 		}
+		return findIntents(observed, slices.DeleteFunc(slices.Clone(w.tableIDs), func(id keys.TableID) bool {
+			return w.awaitedHolder != 0 && w.awaitedHolder != observed.GetHolder(id)
+		}))
 	})
 	if err == nil && w.admittedCount < len(w.tableIDs) {
 		w.admitTables()
@@ -124,7 +134,16 @@ func (p *Participant) UseTables(ctx context.Context, tableIDs []keys.TableID, li
 	return checkedTS, hasWaited, err
 }
 
-// WaitForHolder returns once the gateway knows of no other transaction that holds a lock.
+// findIntents returns the intents on tableIDs as an obstacle.
+func findIntents(observed *catalog.LockSnapshot, tableIDs []keys.TableID) obstacle {
+	intendedIDs := observed.SelectIntended(tableIDs)
+	if len(intendedIDs) == 0 {
+		return obstacle{}
+	}
+	return obstacle{blockedByIntent, observed.GetHolder(intendedIDs[0]), listKeys(intendedIDs, catalog.GetTableLockKey), catalog.GetTableIntentKey(intendedIDs[0])}
+}
+
+// WaitForHolder returns once the gateway knows of no other transaction that holds catalog.GetHolderKey.
 func (p *Participant) WaitForHolder(ctx context.Context, limit WaitLimit) (hasWaited bool, err error) {
 	if p.IsHolder() {
 		return false, nil
@@ -135,7 +154,7 @@ func (p *Participant) WaitForHolder(ctx context.Context, limit WaitLimit) (hasWa
 			if observed.Holder == 0 {
 				return obstacle{}
 			}
-			return obstacle{blockedByHolder, []keys.Key{catalog.GetHolderKey()}, catalog.GetHolderKey()}
+			return obstacle{blockedByHolder, observed.Holder, []keys.Key{catalog.GetHolderKey()}, catalog.GetHolderKey()}
 		})
 	}
 	return hasWaited, err
@@ -155,14 +174,14 @@ func (p *Participant) waitWhile(
 	} else if findObstacle(observed).cause == notBlocked {
 		return observed.EndTS, false, nil
 	}
-	defer p.writer.setBlocker(0, notBlocked)
+	defer p.writer.setBlocker(0, notBlocked, 0)
 	ctx, wait := m.transactions.BeginSessionWait(ctx, p.processID, limit.Timeout)
 	for timer := limit.start(); err == nil; {
 		found := findObstacle(observed)
 		if found.cause == notBlocked {
 			return observed.EndTS, true, wait.End(nil)
 		}
-		p.writer.setBlocker(observed.Holder, found.cause)
+		p.writer.setBlocker(found.holder, found.cause, observed.GetStartTS())
 		if err = m.waitForRelease(ctx, wait, found, timer, drainSignal); err == nil {
 			drainSignal = m.drainSignal.Subscribe()
 			observed, err = m.catalog.LoadLockSnapshot(ctx, max(observed.EndTS, protocol.Timestamp(m.intentTS.Load())))
@@ -197,19 +216,24 @@ func (u UsedTables) isLocked(observed *catalog.LockSnapshot) bool {
 // CheckCommit fails with catalog.ErrTableChanged if one of used is locked or has changed. The transaction's
 // rows must have been locked before oracleCommitTS was requested.
 func (m *Manager) CheckCommit(ctx context.Context, used UsedTables, oracleCommitTS protocol.Timestamp) error {
-	observed, err := m.catalog.LoadLockSnapshot(ctx, 0)
-	if err == nil && used.isLocked(observed) {
-		observed, err = m.catalog.LoadLockSnapshot(ctx, oracleCommitTS) // The lock may have ended.
-	}
+	observed, err := m.checkUnlocked(ctx, used, oracleCommitTS)
 	if err != nil {
 		return err
-	}
-	if used.isLocked(observed) {
-		return catalog.ErrTableChanged
 	}
 	current, err := m.catalog.GetSnapshot(ctx, max(oracleCommitTS, observed.EndTS))
 	if err != nil {
 		return err
 	}
 	return used.Check(current)
+}
+
+func (m *Manager) checkUnlocked(ctx context.Context, used UsedTables, oracleCommitTS protocol.Timestamp) (*catalog.LockSnapshot, error) {
+	observed, err := m.catalog.LoadLockSnapshot(ctx, 0)
+	if err == nil && used.isLocked(observed) {
+		observed, err = m.catalog.LoadLockSnapshot(ctx, oracleCommitTS) // The lock may have ended.
+	}
+	if err == nil && used.isLocked(observed) {
+		return nil, catalog.ErrTableChanged
+	}
+	return observed, err
 }

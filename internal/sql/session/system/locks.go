@@ -12,6 +12,7 @@ import (
 	"tessel/internal/sql/activity"
 	"tessel/internal/sql/advisory"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/txn"
 	"tessel/internal/types"
 )
 
@@ -116,9 +117,15 @@ func visitLocks(state State, visit func(row) error) error {
 		})
 		owners, err := findOwners(state, locks)
 		for i := 0; i < len(locks) && err == nil; i++ {
-			// The prewrites of a table lock count only if no gateway has listed that.
-			if !holders[owners[i]] || !catalog.GetTableLockSpan().ContainsKey(locks[i].Key) {
-				err = visit(locks[i].toRow(owners[i], formatter, now))
+			// The prewrites of a table lock count only if no gateway has listed that, and the locks of definitions only with waiters.
+			switch lock := locks[i]; {
+			case !catalog.GetTableLockSpan().ContainsKey(lock.Key), lock.primaryKey != nil && !holders[owners[i]]:
+				err = visit(lock.toRow(owners[i], formatter, now))
+			case lock.primaryKey == nil && len(lock.Waiters) > 0:
+				values := lock.toRow(owners[i], formatter, now)
+				tableName, _ := state.Snapshot().DescribeTableLock(lock.Key)
+				values["table_name"], values["key"] = nullIfEmpty(tableName), "definition"
+				err = visit(values)
 			}
 		}
 		return err
@@ -170,7 +177,7 @@ func (lock listedLock) toRow(owner activity.LockOwner, formatter catalog.KeyForm
 func listProcessIDs(owners []*protocol.RowLockOwner, excludedID uint32) (ids []uint32) {
 	for _, owner := range owners {
 		if id := owner.GetProcessId(); id != excludedID {
-			ids = append(ids, id)
+			ids = append(ids, txn.GetClientProcessID(id))
 		}
 	}
 	return ids
