@@ -162,7 +162,8 @@ func (v *View) MayDiscardSegments(ids []uint64) (isLarge bool, err error) {
 
 func isStagingOfInserts(entry *protocol.Staging) bool { return !entry.HasChanges }
 
-// findPendingWrite returns the entry of the newest pending change of key that iterator has, or nil. With includesInserts, an insert counts too.
+// findPendingWrite returns the entry of the newest pending change of key that iterator has, or nil. With includesInserts,
+// the insert of an open staging counts too. A sealed one is about to end, and may have no lock to wait for.
 func (l *stagingList) findPendingWrite(iterator *pebble.Iterator, key keys.Key, includesInserts bool) (*protocol.Staging, error) {
 	minTS := protocol.MaxTimestamp
 	for _, entry := range l.listPending() {
@@ -175,7 +176,7 @@ func (l *stagingList) findPendingWrite(iterator *pebble.Iterator, key keys.Key, 
 		if _, versionTS := decodeStorageKey(iterator.Key()); err != nil || versionTS < minTS {
 			return nil, err
 		} else if isStagedChange(stored) || includesInserts && isStaged(stored) {
-			if entry := l.find(getStagingID(stored)); entry != nil && isPending(entry) {
+			if entry := l.find(getStagingID(stored)); entry != nil && isPending(entry) && (entry.HasChanges || entry.State == stagingOpen) {
 				return entry, nil
 			}
 		}
@@ -184,7 +185,7 @@ func (l *stagingList) findPendingWrite(iterator *pebble.Iterator, key keys.Key, 
 }
 
 func (l *stagingList) hasPendingWrites(includesInserts bool) bool {
-	return slices.ContainsFunc(l.listPending(), func(entry *protocol.Staging) bool { return includesInserts || entry.HasChanges })
+	return slices.ContainsFunc(l.listPending(), func(entry *protocol.Staging) bool { return entry.HasChanges || includesInserts && entry.State == stagingOpen })
 }
 
 // findPendingWrite is that of stagings, in the current state of Pebble.
@@ -214,15 +215,15 @@ func (e *Engine) FindStagedWriter(regionID protocol.RegionID, key keys.Key, ownI
 	return entry.GetId(), err
 }
 
-// HasStagedWriter reports whether the view's only key has a pending change that the view does not show.
-func (v *View) HasStagedWriter() (bool, error) {
-	if !v.stagings.hasPendingWrites(false) {
+// HasStagedWriter reports whether the view's only key has a pending change, or with includesInserts an insert, that the view does not show.
+func (v *View) HasStagedWriter(includesInserts bool) (bool, error) {
+	if !v.stagings.hasPendingWrites(includesInserts) {
 		return false, nil
 	}
 	iterator, err := v.snapshot.newIterator(versionKeyspace.newIterOptions(v.Span))
 	if err != nil {
 		return false, err
 	}
-	entry, err := v.stagings.findPendingWrite(iterator, v.Span.Start, false)
+	entry, err := v.stagings.findPendingWrite(iterator, v.Span.Start, includesInserts)
 	return entry != nil, errors.Join(err, iterator.Close())
 }

@@ -203,6 +203,8 @@ type LockRowsRequest struct {
 	QueryTs uint64 `protobuf:"varint,8,opt,name=query_ts,json=queryTs,proto3" json:"query_ts,omitempty"`
 	// If not 0, the owner compares version_ts with timestamps from this one on.
 	SnapshotTs uint64 `protobuf:"varint,20,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
+	// Whether a key that another open staging has inserted is busy, as one with a staged change is.
+	WaitsForInserts bool `protobuf:"varint,21,opt,name=waits_for_inserts,json=waitsForInserts,proto3" json:"waits_for_inserts,omitempty"`
 	// The reader's own stagings, ascending. Each ID is followed by a timestamp that was issued after its rows were written.
 	StagingIds    []uint64 `protobuf:"varint,40,rep,packed,name=staging_ids,json=stagingIds,proto3" json:"staging_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -300,6 +302,13 @@ func (x *LockRowsRequest) GetSnapshotTs() uint64 {
 		return x.SnapshotTs
 	}
 	return 0
+}
+
+func (x *LockRowsRequest) GetWaitsForInserts() bool {
+	if x != nil {
+		return x.WaitsForInserts
+	}
+	return false
 }
 
 func (x *LockRowsRequest) GetStagingIds() []uint64 {
@@ -1762,7 +1771,7 @@ const file_rowlock_proto_rawDesc = "" +
 	"\fRowLockOwner\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x02 \x01(\rR\tprocessId\"\xdf\x02\n" +
+	"process_id\x18\x02 \x01(\rR\tprocessId\"\x8b\x03\n" +
 	"\x0fLockRowsRequest\x12*\n" +
 	"\x05owner\x18\x01 \x01(\v2\x14.tessel.RowLockOwnerR\x05owner\x12'\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x13.tessel.RowLockModeR\x04mode\x12\x12\n" +
@@ -1773,7 +1782,8 @@ const file_rowlock_proto_rawDesc = "" +
 	"\x17earlier_read_timestamps\x18\a \x03(\x04R\x15earlierReadTimestamps\x12\x19\n" +
 	"\bquery_ts\x18\b \x01(\x04R\aqueryTs\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x14 \x01(\x04R\n" +
-	"snapshotTs\x12\x1f\n" +
+	"snapshotTs\x12*\n" +
+	"\x11waits_for_inserts\x18\x15 \x01(\bR\x0fwaitsForInserts\x12\x1f\n" +
 	"\vstaging_ids\x18( \x03(\x04R\n" +
 	"stagingIds\"\xb1\x03\n" +
 	"\tLockedRow\x12,\n" +

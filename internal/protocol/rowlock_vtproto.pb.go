@@ -49,6 +49,7 @@ func (m *LockRowsRequest) CloneVT() *LockRowsRequest {
 	r.Sequence = m.Sequence
 	r.QueryTs = m.QueryTs
 	r.SnapshotTs = m.SnapshotTs
+	r.WaitsForInserts = m.WaitsForInserts
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -746,6 +747,18 @@ func (m *LockRowsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.WaitsForInserts {
+		i--
+		if m.WaitsForInserts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.SnapshotTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotTs))
@@ -2259,6 +2272,9 @@ func (m *LockRowsRequest) SizeVT() (n int) {
 	if m.SnapshotTs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SnapshotTs))
 	}
+	if m.WaitsForInserts {
+		n += 3
+	}
 	if len(m.StagingIds) > 0 {
 		l = 0
 		for _, e := range m.StagingIds {
@@ -3170,6 +3186,26 @@ func (m *LockRowsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitsForInserts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitsForInserts = bool(v != 0)
 		case 40:
 			if wireType == 0 {
 				var v uint64

@@ -247,7 +247,7 @@ func (r requestedRow) readNewestVersion(iterator *mvcc.Iterator, view *mvcc.View
 	if view.HasPendingStaging(r.request.GetStagingIds()) {
 		r.LeaseId = 0 // An import may have the key already, and then commits without a prewrite of it.
 	}
-	hasStagedWriter, err := view.HasStagedWriter()
+	hasStagedWriter, err := view.HasStagedWriter(r.request.GetWaitsForInserts())
 	if hasStagedWriter || isBlocked(view, r.request.GetMode()) {
 		r.State, r.Value = protocol.RowBusy, nil
 	}

@@ -105,6 +105,7 @@ func (t *Transaction) PrefetchLocks(ctx context.Context, rowKeys []keys.Key, mod
 		attempt.readTS = t.GetLockTS()
 	}
 	request := &protocol.LockRowsRequest{Mode: mode, ReadTs: uint64(t.GetLockTS()), SnapshotTs: uint64(scope.readTS), StagingIds: t.stagingIDs}
+	request.WaitsForInserts = t.waitsForInserts(LockOptions{ExpectsAbsence: mode == protocol.RowLockExclusive})
 	var isOutOfMemory atomic.Bool
 	err := locks.sendRequests(ctx, request, attempts, grantRecorder{memory: memory, isOutOfMemory: &isOutOfMemory, record: func(attempt *lockAttempt) {
 		if len(locks.prefetched) == 0 {

@@ -36,12 +36,20 @@ type LockOptions struct {
 	// ExpectsAbsence is set for keys that are about to be inserted. Once a key has a row, the insert may fail,
 	// so the later keys are skipped rather than waited for.
 	ExpectsAbsence bool
+	// Entries is nil, or set with ExpectsAbsence. The row of a key that it accepts is returned without a lock
+	// if others hold it only for increments, which cannot remove it.
+	Entries EntryMatcher
 	// FollowsQuery is set for rows that a query has found at SnapshotTS. One that was deleted since is absent, even if
 	// its key has another row now, and keeps no new lock.
 	FollowsQuery bool
 	// HasNoOtherWriter is set if no open transaction that writes these rows can commit after this one.
 	// A shared read under a table lock then needs no record.
 	HasNoOtherWriter bool
+}
+
+// EntryMatcher tells the entries of indexes from the rows of tables.
+type EntryMatcher interface {
+	IsIndexEntry(key keys.Key) bool
 }
 
 // LockedRow is the newest state of a row, or the transaction's own write of it.
@@ -64,7 +72,7 @@ type lockAttempt struct {
 	earlierReadTS protocol.Timestamp
 	LockedRow
 	isDone bool
-	// followsOwnRow is set if the transaction has written a row at an earlier key of the request.
+	// followsOwnRow is set if the transaction has written a row at an earlier key of the request, or peekReferencedEntry has found one.
 	followsOwnRow bool
 	// response is the leader's last answer, which is valid at readTS. Other keys may advance the lock timestamp further.
 	response *protocol.LockedRow
@@ -230,8 +238,17 @@ func (t *Transaction) lockInOrder(ctx context.Context, pending []*lockAttempt, o
 			return nil
 		}
 		pending = pending[busyIndex:]
+		if isFound, err := t.peekReferencedEntry(ctx, pending[0], options); err != nil {
+			return err
+		} else if isFound {
+			pending = pending[1:]
+			for _, attempt := range pending {
+				attempt.followsOwnRow = true
+			}
+			continue
+		}
 		record := func(protocol.RowLockMode) { t.locks.addLocked(pending[0].key, options.Mode) }
-		if err := t.waitForLock(ctx, lockRequest{key: pending[0].key, mode: options.Mode}, record); err != nil {
+		if err := t.waitForLock(ctx, lockRequest{key: pending[0].key, mode: options.Mode, waitsForInserts: t.waitsForInserts(options)}, record); err != nil {
 			return err
 		}
 		if err := t.advanceLockTS(ctx); err != nil {
@@ -239,6 +256,26 @@ func (t *Transaction) lockInOrder(ctx context.Context, pending []*lockAttempt, o
 		}
 	}
 	return nil
+}
+
+// peekReferencedEntry completes attempt, whose key is not free, as LockOptions.Entries describes. It keeps no lock,
+// because an exclusive lock that follows one for increments would not wait for the younger references.
+func (t *Transaction) peekReferencedEntry(ctx context.Context, attempt *lockAttempt, options LockOptions) (isFound bool, _ error) {
+	if options.Entries == nil || attempt.IsBuffered || !options.Entries.IsIndexEntry(attempt.key) {
+		return false, nil
+	}
+	defer t.locks.rollBack(t.locks.countChanges(), nil)
+	attempts := []*lockAttempt{attempt}
+	options.Mode = protocol.RowLockIncrement
+	if err := t.tryLock(ctx, attempts, options); err != nil || attempt.response.State != protocol.RowPresent {
+		return false, err
+	}
+	if protocol.Timestamp(attempt.response.VersionTs) > t.GetLockTS() {
+		if err := t.advanceLockTS(ctx); err != nil {
+			return false, err
+		}
+	}
+	return true, t.acceptRows(attempts, options)
 }
 
 // GetLockTS returns the timestamp at which locked rows are read.

@@ -17,7 +17,7 @@ import (
 // tryLock sets the response of each attempt, without waiting for a holder. A version above the lock timestamp is read
 // again at a later one: the oracle may not have issued its commit_ts yet, which another commit could then share.
 func (t *Transaction) tryLock(ctx context.Context, attempts []*lockAttempt, options LockOptions) error {
-	request := &protocol.LockRowsRequest{Mode: options.Mode, StagingIds: t.stagingIDs}
+	request := &protocol.LockRowsRequest{Mode: options.Mode, StagingIds: t.stagingIDs, WaitsForInserts: t.waitsForInserts(options)}
 	request.SnapshotTs = uint64(min(t.GetStatementTS(), cmp.Or(options.SnapshotTS, protocol.MaxTimestamp)))
 	if options.OmitsUnchanged && !t.buffer.hasIncrements {
 		request.KnownTs = uint64(options.SnapshotTS)
@@ -61,6 +61,11 @@ func (t *Transaction) tryLock(ctx context.Context, attempts []*lockAttempt, opti
 	return nil
 }
 
+// waitsForInserts returns that field of a request with options. A store cannot tell the transaction's running staging from another's.
+func (t *Transaction) waitsForInserts(options LockOptions) bool {
+	return options.ExpectsAbsence && (t.staged == nil || !slices.ContainsFunc(t.staged.unendedIDs, func(id uint64) bool { return !slices.Contains(t.stagingIDs, id) }))
+}
+
 func sortAttempts(attempts []*lockAttempt) {
 	slices.SortFunc(attempts, func(a, b *lockAttempt) int { return bytes.Compare(a.key, b.key) })
 }
@@ -82,7 +87,7 @@ func (s *rowLockSet) sendRequests(ctx context.Context, template *protocol.LockRo
 		func(ctx context.Context, batch routing.KeyBatch[*lockAttempt]) (rejected []*lockAttempt, err error) {
 			sent := batch.ListItems()
 			request := &protocol.LockRowsRequest{Owner: s.owner, Mode: template.Mode, ReadTs: template.ReadTs, KnownTs: template.KnownTs, StagingIds: template.StagingIds}
-			request.QueryTs, request.SnapshotTs = template.QueryTs, template.SnapshotTs
+			request.QueryTs, request.SnapshotTs, request.WaitsForInserts = template.QueryTs, template.SnapshotTs, template.WaitsForInserts
 			for i, attempt := range sent {
 				if request.Keys = append(request.Keys, attempt.key); attempt.earlierReadTS != 0 {
 					timestamps := request.EarlierReadTimestamps

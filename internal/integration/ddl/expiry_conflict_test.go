@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"tessel/internal/integration/harness"
-	"tessel/internal/knownbug"
 	"tessel/internal/sqlerror"
 )
 
@@ -24,9 +23,6 @@ func TestWriterDoesNotOverwriteRowsThatMovedToTheDefaultPartition(t *testing.T) 
 }
 
 func TestExpiryBesideADefaultPartitionFailsNoWriter(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K1128", "40001") {
-		return
-	}
 	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
 		f.First.Run(createEntriesWithDefault)
 		f.First.Run("BEGIN; SELECT count(*), gen_random_uuid() FROM entries WHERE amount = 7")

@@ -65,9 +65,9 @@ func TestOnConflictSkipsNoRowForAnIndexWhoseBuildFails(t *testing.T) {
 		waitForBuild := startDelayedBuild(f, "CREATE UNIQUE INDEX ON accounts (balance)")
 		const insert = "INSERT INTO accounts VALUES (5, 7) ON CONFLICT DO NOTHING"
 		f.Second.Run("INSERT INTO accounts VALUES (4, 7)")
-		f.Second.RequireError(insert, sqlerror.SerializationFailure)
-		require.Equal(t, sqlerror.UniqueViolation, harness.GetCode(waitForBuild()))
 		f.Second.RequireResult(insert, "INSERT 0 1")
+		require.Equal(t, sqlerror.UniqueViolation, harness.GetCode(waitForBuild()))
+		f.Second.RequireResult("SELECT count(*) FROM accounts WHERE balance = 7", "2")
 	})
 }
 
@@ -173,4 +173,25 @@ func TestPipelineCommitsItsConstraintOnlyAtTheEnd(t *testing.T) {
 		require.NoError(t, sendPipeline("ALTER TABLE accounts ADD CHECK (id > 0)", "ALTER TABLE accounts ADD UNIQUE (id, balance)", "INSERT INTO accounts VALUES (4, 4)"))
 		f.Second.RequireResult(harness.CountUnfinished, "0")
 	})
+}
+
+func TestOnConflictWaitsForTheBuildOfTheIndexThatRefusesItsRow(t *testing.T) {
+	const insert = "INSERT INTO accounts VALUES (5, 7) ON CONFLICT DO NOTHING"
+	for _, begin := range []string{"SELECT 1", "BEGIN; SELECT 1 FROM accounts WHERE id = 1 FOR UPDATE"} {
+		t.Run(begin, func(t *testing.T) {
+			harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+				f.First.Run("UPDATE accounts SET balance = id")
+				waitForBuild := startDelayedBuild(f, "CREATE UNIQUE INDEX ON accounts (balance)")
+				f.Network.SetDelay(func(_, _ string) time.Duration { return time.Millisecond })
+				f.Second.Run("INSERT INTO accounts VALUES (4, 7)")
+				f.Second.Run("SET lock_timeout = '100ms'")
+				f.Second.RequireError(insert, sqlerror.LockNotAvailable)
+				f.Second.Run("RESET lock_timeout")
+				f.Second.Run(begin)
+				require.Equal(t, "INSERT 0 0", <-f.Second.Send(insert))
+				f.Second.Run("COMMIT")
+				require.NoError(t, waitForBuild())
+			})
+		})
+	}
 }

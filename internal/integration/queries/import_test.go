@@ -151,13 +151,13 @@ func TestTransactionReadsAndTruncatesTheTableOfItsImport(t *testing.T) {
 	})
 }
 
-func TestWriterOfAStagedKeyFailsWithoutHarmingTheImport(t *testing.T) {
+func TestWriterOfAStagedKeyWaitsWithoutHarmingTheImport(t *testing.T) {
 	runWithItems(t, func(_ *testing.T, f harness.Fixture) {
 		// Only the rows of the first batch also have row locks.
 		f.First.Run("BEGIN; INSERT INTO items SELECT i, -i, 0 FROM generate_series(1, 5000) i")
-		f.Second.RequireError("INSERT INTO items VALUES (4900, 1, 0)", sqlerror.SerializationFailure)
-		f.Second.RequireError("INSERT INTO items VALUES (6000, -4900, 0)", sqlerror.SerializationFailure)
-		f.First.Run("COMMIT")
+		f.Second.Run("SET lock_timeout = '2s'")
+		f.Second.RequireError("INSERT INTO items VALUES (4900, 1, 0)", sqlerror.LockNotAvailable)
+		require.Equal(f.First.T, "error 23505", f.RunBesideLockHolder("INSERT INTO items VALUES (6000, -4900, 0)"))
 		f.Second.RequireResult("SELECT count(*), max(id), max(code) FROM items", "5001|5000|0")
 	})
 }

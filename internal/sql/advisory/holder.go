@@ -192,6 +192,9 @@ func (h *Holder) releaseGrants(grants map[Lock]int, locks []Lock) {
 	}
 }
 
+// HasLocks reports whether the session holds any lock.
+func (h *Holder) HasLocks() bool { return h != nil && h.countLocks() > 0 }
+
 // HasSessionLocks reports whether the session holds a lock of the session level.
 func (h *Holder) HasSessionLocks() bool { return h != nil && len(h.sessionCounts) > 0 }
 

@@ -137,10 +137,19 @@ func subtractStorage(relation, other *Relation) []keys.TableID {
 }
 
 // RunChange commits what edit changes, in a transaction of its own. It calls edit again after a conflict.
+// Other commits of changes wait meanwhile, as for GetCommitFootprint.
 // It locks no table, so a write under the previous definitions must remain valid after the change.
 func (c *Catalog) RunChange(ctx context.Context, edit func(context.Context, *Editor) error) error {
+	turn, err := c.transactions.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	defer turn.Close()
+	if _, err := turn.LockRows(ctx, []keys.Key{getCommitKey()}, txn.LockOptions{Mode: protocol.RowLockExclusive}); err != nil {
+		return err
+	}
 	var editor *Editor
-	err := c.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error {
+	err = c.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error {
 		snapshot, err := c.GetSnapshot(ctx, transaction.ReadTS())
 		if err != nil {
 			return err
@@ -151,7 +160,7 @@ func (c *Catalog) RunChange(ctx context.Context, edit func(context.Context, *Edi
 		}
 		return c.PrepareCommit(transaction, 0, func(context.Context) error { return nil })
 	})
-	if err == nil {
+	if turn.Close(); err == nil {
 		c.FinishCommit(ctx, editor.snapshot)
 	}
 	return err

@@ -46,10 +46,10 @@ func (f Footprint) AddTables(mode protocol.RowLockMode, ids ...keys.TableID) {
 
 // GetCommitFootprint returns a footprint with which the commits of changes take turns. They would otherwise conflict on the version key.
 func GetCommitFootprint() Footprint {
-	footprint := Footprint{}
-	footprint.addPart(protocol.RowLockExclusive, 0, commitPart, "")
-	return footprint
+	return Footprint{string(getCommitKey()): protocol.RowLockExclusive}
 }
+
+func getCommitKey() keys.Key { return append(GetTableLockKey(0), commitPart) }
 
 // GetOwningLockKey returns the GetTableLockKey of the relation that key, of a footprint or an intent, belongs to, or else key.
 func GetOwningLockKey(key keys.Key) keys.Key {

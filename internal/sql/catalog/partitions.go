@@ -87,6 +87,14 @@ func (s *Snapshot) ListPartitioned() (tables []*Partitioned) {
 	return tables
 }
 
+// FindDefaultPartition returns that of the table with the relation ID parentID, or nil.
+func (s *Snapshot) FindDefaultPartition(parentID keys.TableID) *Relation {
+	if parent := s.GetPartitioned(s.byID[parentID]); parent != nil && parent.FindDefault() != tablepartition.NotFound {
+		return s.byID[parent.Partitions[parent.FindDefault()].ID]
+	}
+	return nil
+}
+
 // canAddPartition reports whether added, if it is a partition of a table of s, shares no value with the partitions that s has.
 // It was defined and filled in base, so as a default partition it may have any value that no partition had there.
 func (s *Snapshot) canAddPartition(added *Relation, base *Snapshot) bool {

@@ -285,7 +285,14 @@ func (s *Session) beginAttempt(ctx context.Context, plan rerunPlan) error {
 	if plan.followsTableChange {
 		s.tableLocks.CountFailure()
 	}
-	if err := s.waitForUsedTables(ctx); err != nil {
+	var err error
+	if plan.build != nil {
+		err = s.waitForBuild(ctx, plan.build.IndexID, plan.locks != txn.DetachedLocks{}, plan.build)
+	}
+	if err == nil {
+		err = s.waitForUsedTables(ctx)
+	}
+	if err != nil {
 		plan.locks.Release()
 		return err
 	}

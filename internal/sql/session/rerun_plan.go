@@ -22,6 +22,8 @@ type rerunPlan struct {
 	locks                txn.DetachedLocks
 	followsTableChange   bool
 	releasesSessionLocks bool
+	// build is nil, or the index for whose build the rerun waits.
+	build *dml.BuildingArbiterError
 	// mayResumeAttempt is set if the failed attempt could still commit without its locks.
 	mayResumeAttempt bool
 }
@@ -32,6 +34,7 @@ func (s *Session) planRerun(cause error) rerunPlan {
 	t := &s.transaction
 	conflict, _ := errors.AsType[*txn.ConflictError](cause)
 	plan := rerunPlan{conflict: cmp.Or(conflict, &txn.ConflictError{}), deferral: t.planDeferral(cause), followsTableChange: errors.Is(cause, catalog.ErrTableChanged)}
+	plan.build, _ = errors.AsType[*dml.BuildingArbiterError](cause)
 	plan.releasesSessionLocks = clustererror.HasType[*txn.DeadlockError](cause) && s.canReleaseSessionLocks()
 	protectsSnapshot := conflict != nil && t.buffer.Transaction.IsRepeatableRead
 	plan.deferral.PostponesConflicts = plan.deferral.PostponesConflicts || protectsSnapshot

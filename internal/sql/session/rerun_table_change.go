@@ -30,7 +30,7 @@ func (s *Session) keepEarlyQuery(logged loggedStatement) bool {
 	}
 	t.tableReads = append(t.tableReads, reads...)
 	for _, partition := range logged.partitionReads.List() {
-		t.getPartitionReads().Add(partition)
+		t.getPartitionReads().Add(partition, logged.earlyCatalog)
 	}
 	t.logStatement(logged.call, &execution{call: logged.call, outcome: logged.outcome, writer: logged.writer}, logged.tag)
 	return true

@@ -52,7 +52,7 @@ func (x *execution) ObservePartition(oid int64) {
 	}
 	id := keys.TableID(oid >> catalog.OIDPartBits)
 	if committed := x.snapshot.WithoutUncommittedChanges().LookupID(id); committed != nil && !x.snapshot.IsNewTable(x.snapshot.LookupID(id)) {
-		x.partitionReads.Add(committed)
+		x.partitionReads.Add(committed, x.snapshot.WithoutUncommittedChanges())
 	}
 }
 
@@ -87,9 +87,18 @@ func (t *transaction) recordRewrite(table *catalog.Relation, assignedColumns []i
 }
 
 // countRewrites raises the RewriteCount of each changed table, and of each partition of one, that the transaction has written
-// before the change, or that is in rewrittenIDs.
+// before the change, or that is in rewrittenIDs. A default partition counts as changed if it has taken over the range of a removed one.
 func (t *transaction) countRewrites(editor *catalog.Editor) error {
-	for _, committed := range t.snapshot.WithoutUncommittedChanges().AddPartitions(t.snapshot.ListChangedTables()) {
+	base := t.snapshot.WithoutUncommittedChanges()
+	changed := base.AddPartitions(t.snapshot.ListChangedTables())
+	for _, table := range changed {
+		if parentID := table.GetParentID(); t.snapshot.LookupID(table.ID).GetParentID() != parentID {
+			if successor := base.FindDefaultPartition(parentID); successor != nil && !slices.Contains(changed, successor) {
+				changed = append(changed, successor)
+			}
+		}
+	}
+	for _, committed := range changed {
 		current := t.snapshot.LookupID(committed.ID)
 		if current != nil && (slices.Contains(t.rewrittenIDs, committed.ID) || slices.ContainsFunc(t.writtenTables, committed.HasDefinitionOf)) {
 			rewritten := *current

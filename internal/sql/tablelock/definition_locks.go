@@ -66,8 +66,7 @@ func (p *Participant) waitForDefinitionLock(ctx context.Context, key keys.Key, m
 	if err := limit.start().check(); err != nil {
 		return err
 	}
-	p.writer.setBlocker(0, blockedByDefinition, 0)
-	defer p.writer.setBlocker(0, notBlocked, 0)
+	defer p.SuspendWriter()()
 	ctx, wait := p.manager.transactions.BeginSessionWait(ctx, p.processID, limit.Timeout)
 	wait.SetAwaited(protocol.RowLockShared, catalog.GetOwningLockKey(key))
 	_, err := p.definitionLocks.LockRows(ctx, []keys.Key{key}, txn.LockOptions{Mode: mode})

@@ -226,8 +226,6 @@ func (m *Manager) RunChange(
 	}
 	if _, err := holder.WaitForHolder(ctx, limit); err != nil {
 		return err
-	} else if _, err := holder.LockDefinitions(ctx, catalog.GetCommitFootprint(), WaitLimit{}); err != nil {
-		return err
 	}
 	return m.catalog.RunChange(ctx, edit)
 }

@@ -1,6 +1,7 @@
 package tablelock
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -18,6 +19,8 @@ type PartitionReads struct {
 	mutex sync.Mutex
 	// partitions has committed definitions.
 	partitions []*catalog.Relation
+	// firstCatalog is the committed catalog of the first read.
+	firstCatalog *catalog.Snapshot
 	// listed has those of partitions after the first maxSearchedCount.
 	listed map[*catalog.Relation]bool
 }
@@ -25,10 +28,11 @@ type PartitionReads struct {
 // maxSearchedCount is the length up to which searching a list costs less than building a map.
 const maxSearchedCount = 128
 
-// Add records a read of partition.
-func (r *PartitionReads) Add(partition *catalog.Relation) {
+// Add records a read of partition in the catalog committed.
+func (r *PartitionReads) Add(partition *catalog.Relation, committed *catalog.Snapshot) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.firstCatalog = cmp.Or(r.firstCatalog, committed)
 	if r.listed[partition] || slices.Contains(r.partitions[:min(len(r.partitions), maxSearchedCount)], partition) {
 		return
 	}
@@ -62,17 +66,24 @@ func (r *PartitionReads) HasReplaced(current *catalog.Snapshot) bool {
 // run in current, and may write to a successor of it. It ignores an expiry that leaves no successor.
 func (r *PartitionReads) HasRemoved(current *catalog.Snapshot) bool {
 	return slices.ContainsFunc(r.List(), func(read *catalog.Relation) bool {
-		return current.LookupID(read.ID).GetParentID() != read.GetParentID() && !isExpired(current, read)
+		return current.LookupID(read.ID).GetParentID() != read.GetParentID() && !r.isExpired(current, read)
 	})
 }
 
-// isExpired reports whether partition is dropped from a table with a retention, and no partition in current accepts a row of its range.
-func isExpired(current *catalog.Snapshot, partition *catalog.Relation) bool {
+// isExpired reports whether partition is dropped from a table with a retention, and no partition in current can have received its rows.
+// A migration that moves them to the default partition raises the RewriteCount of that.
+func (r *PartitionReads) isExpired(current *catalog.Snapshot, partition *catalog.Relation) bool {
 	parent := current.GetPartitioned(current.LookupID(partition.GetParentID()))
 	if parent == nil || current.LookupID(partition.ID) != nil {
 		return false
 	}
 	policy, bound := parent.Table.PartitionKey.Policy, partition.Table.PartitionOf
-	return policy != nil && policy.Retention != types.Interval{} && !bound.IsDefault &&
-		parent.FindOverlap(bound) == tablepartition.NotFound && parent.FindDefault() == tablepartition.NotFound
+	if policy == nil || policy.Retention == (types.Interval{}) || bound.IsDefault || parent.FindOverlap(bound) != tablepartition.NotFound {
+		return false
+	}
+	successor := current.FindDefaultPartition(partition.GetParentID())
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previous := r.firstCatalog.FindDefaultPartition(partition.GetParentID())
+	return successor == nil || previous != nil && successor.HasRowsOf(previous)
 }

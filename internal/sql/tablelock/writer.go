@@ -20,7 +20,7 @@ const (
 	blockedByIntent
 	// blockedByHolder lasts as long as the holder's lock.
 	blockedByHolder
-	// blockedByDefinition lasts as long as another transaction's definition lock.
+	// blockedByDefinition lasts as long as another transaction's definition lock, or as a build.
 	blockedByDefinition
 )
 
@@ -101,6 +101,12 @@ func (p *Participant) CountFailure() {
 	p.writer.mutex.Lock()
 	defer p.writer.mutex.Unlock()
 	p.writer.failureCount++
+}
+
+// SuspendWriter keeps drains from waiting for the transaction until the call of resume. It precedes a wait for a change.
+func (p *Participant) SuspendWriter() (resume func()) {
+	p.writer.setBlocker(0, blockedByDefinition, 0)
+	return func() { p.writer.setBlocker(0, notBlocked, 0) }
 }
 
 // IsWriter reports whether the transaction has called UseTables.

@@ -32,7 +32,7 @@ type Buffer struct {
 	entryReaders map[keys.TableID]ValueReader
 	// resources is nil if nothing is charged.
 	resources *Resources
-	// lockedAhead holds rows under exclusive locks by key. A write removes its key.
+	// lockedAhead holds rows under exclusive locks by key, and the current statement's results of lockUniqueKey. A write removes its key.
 	lockedAhead  map[string]txn.LockedRow
 	droppedBytes int64
 }
@@ -83,10 +83,11 @@ func (b *Buffer) newLockOptions() txn.LockOptions {
 
 // LockAhead locks rowKeys in their order, with one request per store if they are free. It takes ownership of rowKeys.
 func (b *Buffer) LockAhead(ctx context.Context, rowKeys []keys.Key) error {
-	return b.lockAhead(ctx, rowKeys, false)
+	return b.lockAhead(ctx, rowKeys, nil)
 }
 
-func (b *Buffer) lockAhead(ctx context.Context, rowKeys []keys.Key, expectsAbsence bool) error {
+// lockAhead takes the inserter of rowKeys, or nil.
+func (b *Buffer) lockAhead(ctx context.Context, rowKeys []keys.Key, inserter txn.EntryMatcher) error {
 	rowKeys = slices.DeleteFunc(rowKeys, func(key keys.Key) bool {
 		_, isLocked := b.lockedAhead[string(key)]
 		return isLocked
@@ -97,7 +98,7 @@ func (b *Buffer) lockAhead(ctx context.Context, rowKeys []keys.Key, expectsAbsen
 	}
 	options := b.newLockOptions()
 	// A changed row may turn out not to match, or to be a duplicate.
-	options.ExpectsAbsence, options.FailsOnChange = expectsAbsence, false
+	options.ExpectsAbsence, options.Entries, options.FailsOnChange = inserter != nil, inserter, false
 	rows, err := b.Transaction.LockRows(ctx, rowKeys, options)
 	for i, row := range rows {
 		if !row.IsSkipped {
@@ -139,6 +140,19 @@ func (b *Buffer) keepRow(key keys.Key, row txn.LockedRow) {
 
 // lockRow returns the row of key under an exclusive lock.
 func (b *Buffer) lockRow(ctx context.Context, key keys.Key, policy txn.WaitPolicy) (txn.LockedRow, error) {
+	options := b.newLockOptions()
+	options.Policy = policy
+	return b.lockKey(ctx, key, options)
+}
+
+// lockUniqueKey is lockRow with Wait for a key that inserter is about to insert. An existing entry may come without a lock.
+func (b *Buffer) lockUniqueKey(ctx context.Context, key keys.Key, inserter txn.EntryMatcher) (txn.LockedRow, error) {
+	options := b.newLockOptions()
+	options.ExpectsAbsence, options.Entries = true, inserter
+	return b.lockKey(ctx, key, options)
+}
+
+func (b *Buffer) lockKey(ctx context.Context, key keys.Key, options txn.LockOptions) (txn.LockedRow, error) {
 	if row, isLocked := b.lockedAhead[string(key)]; isLocked {
 		return row, nil
 	}
@@ -146,8 +160,6 @@ func (b *Buffer) lockRow(ctx context.Context, key keys.Key, policy txn.WaitPolic
 	if err != nil || len(rowKeys) == 0 {
 		return b.lockedAhead[string(key)], err
 	}
-	options := b.newLockOptions()
-	options.Policy = policy
 	rows, err := b.Transaction.LockRows(ctx, rowKeys, options)
 	if err != nil {
 		return txn.LockedRow{}, err

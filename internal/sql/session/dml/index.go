@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"slices"
 
-	"tessel/internal/clustererror"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/rowcodec"
+	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 	"tessel/internal/types"
@@ -133,10 +133,18 @@ func (w *Writer) deleteLockedEntry(entry removedEntry, value []byte) error {
 	}
 }
 
-// newBuildingArbiterError is the result of ON CONFLICT for a row that only a building index refuses.
-// To skip the row would lose it if the build fails.
+// BuildingArbiterError is the result of ON CONFLICT for a row that only a building index refuses. To skip the row
+// would lose it if the build fails, so the statement must run again after the build. It wraps a catalog.ErrTableChanged.
+type BuildingArbiterError struct {
+	error
+	IndexID keys.TableID
+}
+
+func (e *BuildingArbiterError) Unwrap() error { return e.error }
+
 func newBuildingArbiterError(index *expr.IndexEncoder) error {
-	return clustererror.NewSerializationFailure(fmt.Sprintf("The row conflicts in the unique index %q, whose build has not finished.", index.Index.Name))
+	detail := fmt.Sprintf("The row conflicts in the unique index %q, whose build has not finished.", index.Index.Name)
+	return &BuildingArbiterError{catalog.NewConflict(detail), index.Index.ID}
 }
 
 // isTakenByOtherRow takes the value of entryKey, which is nil if it has no entry.

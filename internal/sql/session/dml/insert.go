@@ -38,7 +38,13 @@ func (w *Writer) AppendUniqueKeys(uniqueKeys []keys.Key, row []types.Datum) []ke
 }
 
 func (w *Writer) lockCheckedKeys(ctx context.Context, uniqueKeys []keys.Key) error {
-	return w.Buffer.lockAhead(ctx, slices.DeleteFunc(uniqueKeys, func(key keys.Key) bool { return !w.needsCheck(keys.DecodeTableID(key)) }), true)
+	return w.Buffer.lockAhead(ctx, slices.DeleteFunc(uniqueKeys, func(key keys.Key) bool { return !w.needsCheck(keys.DecodeTableID(key)) }), w)
+}
+
+// IsIndexEntry implements txn.EntryMatcher.
+func (w *Writer) IsIndexEntry(key keys.Key) bool {
+	id := keys.DecodeTableID(key)
+	return w.findStoredTable(id).ID != id
 }
 
 // InsertRows inserts table rows. On an error, failedIndex is the row that caused it.
@@ -154,7 +160,7 @@ func (w *Writer) insertUnique(ctx context.Context, key keys.Key, value []byte) e
 		return w.stageInsert(key, value)
 	}
 	if w.needsCheck(keys.DecodeTableID(key)) {
-		locked, err := w.Buffer.lockRow(ctx, key, txn.Wait)
+		locked, err := w.Buffer.lockUniqueKey(ctx, key, w)
 		if err != nil {
 			return err
 		}

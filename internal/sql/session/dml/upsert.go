@@ -51,11 +51,12 @@ func (w *Writer) findConflict(ctx context.Context, proposed []types.Datum) (_ *c
 		}
 	}
 	for _, candidate := range candidates {
-		switch candidate.LockedRow, err = w.Buffer.lockRow(ctx, candidate.key, txn.Wait); {
+		switch candidate.LockedRow, err = w.Buffer.lockUniqueKey(ctx, candidate.key, w); {
 		case err != nil:
 			return nil, err
 		case candidate.Value == nil:
 		case candidate.index != nil && w.Buffer.mayLackEntries(candidate.index):
+			w.Buffer.releaseUnwritten(w.lockMark) // The build may need the entry.
 			return nil, newBuildingArbiterError(candidate.index)
 		default:
 			return &candidate, w.Buffer.checkUnchanged(candidate.key, candidate.LockedRow)
@@ -83,6 +84,7 @@ func (w *Writer) resolveConflict(ctx context.Context, proposed []types.Datum) (i
 		if existing != nil {
 			return true, w.updateConflictingRow(ctx, existing, proposed)
 		}
+		w.Buffer.dropUnlockedRows()
 	}
 	return false, ctx.Err()
 }
