@@ -16,7 +16,7 @@ Only the chosen ones were built.
 | Who waits | Row locks on the keys of the footprint, which bring queues, `lock_timeout` and the search for deadlocks. They are not needed for safety. | Nobody: a `CREATE VIEW` would fail an hour's migration. Prewrites: a Raft entry for each statement, and no shared mode. |
 | Who keeps those locks | A holder of table locks, and any change during its commit | Every open change: `BEGIN; CREATE TABLE` would gain the power to block others |
 | Grants, which are stored in their role | One key for each role and object, and a merge of the two roles | One key for the role: an owner could block a `REVOKE` by granting to the same role |
-| Two commits at the same moment | They take turns under one more row lock, and rebase in their turn | The conflict on the version key, which failed 3 of 158 temporary tables |
+| Two commits at the same moment | They take turns under one more row lock, and rebase in their turn | The conflict on the version key, which failed 3 of 158 temporary tables, and now and then a statement of `pg_restore --jobs=4` |
 | Gateways of 0.5.1, whose changes do not check table locks | The drain asks all gateways. Unless all answer that they check, the holder excludes all changes and never rebases. A later one sees its intent as the old holder key. | A cluster version, which would end the rollback of this upgrade |
 
 A change that had written rows relied on being the only holder. Its commit now checks the locks of those tables, as a writer's does.

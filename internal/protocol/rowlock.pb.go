@@ -702,8 +702,10 @@ type AwaitRowLockResponse struct {
 	LeaderVersion *LeaderVersion `protobuf:"bytes,4,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
 	// If not 0, the lock is not granted because this staging has a pending change of the key.
 	BlockingStagingId uint64 `protobuf:"varint,5,opt,name=blocking_staging_id,json=blockingStagingId,proto3" json:"blocking_staging_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If not empty, the lock is not granted because of RowLockBlockersRequest.deadlock_cycle.
+	DeadlockCycle []uint32 `protobuf:"varint,6,rep,packed,name=deadlock_cycle,json=deadlockCycle,proto3" json:"deadlock_cycle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AwaitRowLockResponse) Reset() {
@@ -769,6 +771,13 @@ func (x *AwaitRowLockResponse) GetBlockingStagingId() uint64 {
 		return x.BlockingStagingId
 	}
 	return 0
+}
+
+func (x *AwaitRowLockResponse) GetDeadlockCycle() []uint32 {
+	if x != nil {
+		return x.DeadlockCycle
+	}
+	return nil
 }
 
 // RowLockNotice renews the lease of an owner's locks on one store, or ends it.
@@ -911,8 +920,12 @@ type RowLockBlockersRequest struct {
 	Key      []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// Lets the store delay its response, for a few seconds, until one of the blockers is older than the waiter.
 	AwaitsOlderBlocker bool `protobuf:"varint,3,opt,name=awaits_older_blocker,json=awaitsOlderBlocker,proto3" json:"awaits_older_blocker,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With awaits_older_blocker: any blocker that the key has at the request's arrival ends that delay too.
+	AcceptsPresentBlocker bool `protobuf:"varint,4,opt,name=accepts_present_blocker,json=acceptsPresentBlocker,proto3" json:"accepts_present_blocker,omitempty"`
+	// If not empty, the waiter is the youngest in this cycle of process IDs, which starts with its own. The store ends its wait.
+	DeadlockCycle []uint32 `protobuf:"varint,5,rep,packed,name=deadlock_cycle,json=deadlockCycle,proto3" json:"deadlock_cycle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RowLockBlockersRequest) Reset() {
@@ -964,6 +977,20 @@ func (x *RowLockBlockersRequest) GetAwaitsOlderBlocker() bool {
 		return x.AwaitsOlderBlocker
 	}
 	return false
+}
+
+func (x *RowLockBlockersRequest) GetAcceptsPresentBlocker() bool {
+	if x != nil {
+		return x.AcceptsPresentBlocker
+	}
+	return false
+}
+
+func (x *RowLockBlockersRequest) GetDeadlockCycle() []uint32 {
+	if x != nil {
+		return x.DeadlockCycle
+	}
+	return nil
 }
 
 type RowLockBlocker struct {
@@ -1816,14 +1843,15 @@ const file_rowlock_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vstaging_ids\x18\x05 \x03(\x04R\n" +
 	"stagingIds\x12*\n" +
-	"\x11waits_for_inserts\x18\x06 \x01(\bR\x0fwaitsForInserts\"\x82\x02\n" +
+	"\x11waits_for_inserts\x18\x06 \x01(\bR\x0fwaitsForInserts\"\xa9\x02\n" +
 	"\x14AwaitRowLockResponse\x12\x1d\n" +
 	"\n" +
 	"is_granted\x18\x01 \x01(\bR\tisGranted\x12+\n" +
 	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\x120\n" +
 	"\theld_mode\x18\x03 \x01(\x0e2\x13.tessel.RowLockModeR\bheldMode\x12<\n" +
 	"\x0eleader_version\x18\x04 \x01(\v2\x15.tessel.LeaderVersionR\rleaderVersion\x12.\n" +
-	"\x13blocking_staging_id\x18\x05 \x01(\x04R\x11blockingStagingId\"\x9b\x02\n" +
+	"\x13blocking_staging_id\x18\x05 \x01(\x04R\x11blockingStagingId\x12%\n" +
+	"\x0edeadlock_cycle\x18\x06 \x03(\rR\rdeadlockCycle\"\x9b\x02\n" +
 	"\rRowLockNotice\x12\x19\n" +
 	"\bowner_id\x18\x01 \x01(\x04R\aownerId\x12\x1f\n" +
 	"\vis_finished\x18\x02 \x01(\bR\n" +
@@ -1834,11 +1862,13 @@ const file_rowlock_proto_rawDesc = "" +
 	"\rlowered_modes\x18\x05 \x03(\x0e2\x13.tessel.RowLockModeR\floweredModes\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x124\n" +
 	"\x16has_unanswered_request\x18\a \x01(\bR\x14hasUnansweredRequest\"\x17\n" +
-	"\x15RowLockNoticeResponse\"y\n" +
+	"\x15RowLockNoticeResponse\"\xd8\x01\n" +
 	"\x16RowLockBlockersRequest\x12\x1b\n" +
 	"\twaiter_id\x18\x01 \x01(\x04R\bwaiterId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x120\n" +
-	"\x14awaits_older_blocker\x18\x03 \x01(\bR\x12awaitsOlderBlocker\"]\n" +
+	"\x14awaits_older_blocker\x18\x03 \x01(\bR\x12awaitsOlderBlocker\x126\n" +
+	"\x17accepts_present_blocker\x18\x04 \x01(\bR\x15acceptsPresentBlocker\x12%\n" +
+	"\x0edeadlock_cycle\x18\x05 \x03(\rR\rdeadlockCycle\"]\n" +
 	"\x0eRowLockBlocker\x12*\n" +
 	"\x05owner\x18\x01 \x01(\v2\x14.tessel.RowLockOwnerR\x05owner\x12\x1f\n" +
 	"\vawaited_key\x18\x02 \x01(\fR\n" +

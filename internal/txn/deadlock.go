@@ -16,9 +16,9 @@ import (
 )
 
 // The wait-for graph has two kinds of edge. The leader of a row knows whom its waiters wait for, and the gateways know that of
-// session locks. A cycle of rows alone is found by its youngest transaction, which asks only stores. Any other cycle has a holder of
+// session locks. A cycle of rows alone is found by asking only stores, and its youngest transaction is the victim. Any other cycle has a holder of
 // a session lock that waits. Only such holders ask the gateways, and the one whose wait began last finds the cycle. So the writers that
-// a table lock stops send nothing. The finder ends its own wait.
+// a table lock stops send nothing. That finder ends its own wait.
 
 // sessionSearchInterval precedes each search by the holder of a session lock. In that time, the stores learn of a wait for one.
 const sessionSearchInterval = timeouts.RowLockRenewalInterval
@@ -26,22 +26,22 @@ const sessionSearchInterval = timeouts.RowLockRenewalInterval
 // sessionWaitKey is the protocol.RowLockNotice.AwaitedKey of an owner whose session waits, but not in that owner's name.
 var sessionWaitKey = keys.TablePrefix(0)
 
-// findCycle returns the process IDs on a path from start back to it, or nil. It passes only the nodes that isPassed accepts.
+// findCycle returns the nodes on a path from start back to it, or nil. It passes only the nodes that isPassed accepts.
 func findCycle(start *protocol.RowLockBlocker, getID func(*protocol.RowLockOwner) uint64, isPassed func(*protocol.RowLockOwner) bool,
 	listBlockers func(*protocol.RowLockBlocker) []*protocol.RowLockBlocker,
-) []uint32 {
+) []*protocol.RowLockBlocker {
 	visited := map[uint64]bool{}
-	var search func(current *protocol.RowLockBlocker) []uint32
-	search = func(current *protocol.RowLockBlocker) []uint32 {
+	var search func(current *protocol.RowLockBlocker) []*protocol.RowLockBlocker
+	search = func(current *protocol.RowLockBlocker) []*protocol.RowLockBlocker {
 		for _, blocker := range listBlockers(current) {
 			id := getID(blocker.GetOwner())
 			if id == getID(start.Owner) {
-				return []uint32{current.Owner.GetProcessId()}
+				return []*protocol.RowLockBlocker{current}
 			}
 			if !visited[id] && isPassed(blocker.GetOwner()) {
 				visited[id] = true
 				if path := search(blocker); path != nil {
-					return slices.Insert(path, 0, current.Owner.GetProcessId())
+					return slices.Insert(path, 0, current)
 				}
 			}
 		}
@@ -50,26 +50,45 @@ func findCycle(start *protocol.RowLockBlocker, getID func(*protocol.RowLockOwner
 	return search(start)
 }
 
+func listProcessIDs(nodes []*protocol.RowLockBlocker) (ids []uint32) {
+	for _, node := range nodes {
+		ids = append(ids, node.Owner.GetProcessId())
+	}
+	return ids
+}
+
 // searchRowDeadlocks calls abort if waiter is the youngest in a cycle of rows, until ctx ends. Each store confirms its edge when
 // it is asked, and a wait in a cycle ends only with its statement, so stale notices show no cycle.
+//
+// Only a new wait closes a cycle. So the first search passes all owners, and has the victim's store end its wait. The
+// later ones, which become rare, pass only older owners. They find what that has missed.
 func (c *Client) searchRowDeadlocks(ctx context.Context, waiter *protocol.RowLockBlocker, abort context.CancelCauseFunc) {
-	isOlder := func(owner *protocol.RowLockOwner) bool { return owner.GetId() < waiter.Owner.Id }
+	passesAll := true
+	isPassed := func(owner *protocol.RowLockOwner) bool { return passesAll || owner.GetId() < waiter.Owner.Id }
 	listBlockers := func(current *protocol.RowLockBlocker) []*protocol.RowLockBlocker {
-		return c.findBlockers(ctx, current, current == waiter)
+		return c.findBlockers(ctx, current, &protocol.RowLockBlockersRequest{AwaitsOlderBlocker: current == waiter, AcceptsPresentBlocker: passesAll})
 	}
 	for start := time.Now(); timeutil.Sleep(ctx, timeouts.GetDeadlockCheckDelay(time.Since(start))); {
-		if cycle := findCycle(waiter, (*protocol.RowLockOwner).GetId, isOlder, listBlockers); cycle != nil {
-			abort(&DeadlockError{Cycle: cycle})
+		cycle := findCycle(waiter, (*protocol.RowLockOwner).GetId, isPassed, listBlockers)
+		if passesAll = passesAll && cycle != nil; cycle == nil {
+			continue
+		}
+		victim := slices.MaxFunc(cycle, func(a, b *protocol.RowLockBlocker) int { return cmp.Compare(a.Owner.GetId(), b.Owner.GetId()) })
+		index := slices.Index(cycle, victim)
+		if processIDs := listProcessIDs(slices.Concat(cycle[index:], cycle[:index])); victim == waiter {
+			abort(&DeadlockError{Cycle: processIDs})
+		} else {
+			c.findBlockers(ctx, victim, &protocol.RowLockBlockersRequest{DeadlockCycle: processIDs})
 		}
 	}
 }
 
-// findBlockers returns nil after a failure, because the search is repeated. awaitsOlderBlocker is that of the request.
-func (c *Client) findBlockers(ctx context.Context, waiter *protocol.RowLockBlocker, awaitsOlderBlocker bool) (blockers []*protocol.RowLockBlocker) {
+// findBlockers sends request, to which it adds waiter. It returns nil after a failure, because the search is repeated.
+func (c *Client) findBlockers(ctx context.Context, waiter *protocol.RowLockBlocker, request *protocol.RowLockBlockersRequest) (blockers []*protocol.RowLockBlocker) {
 	if len(waiter.GetAwaitedKey()) == 0 || slices.Equal(waiter.AwaitedKey, sessionWaitKey) {
 		return nil
 	}
-	request := &protocol.RowLockBlockersRequest{WaiterId: waiter.Owner.GetId(), Key: waiter.AwaitedKey, AwaitsOlderBlocker: awaitsOlderBlocker}
+	request.WaiterId, request.Key = waiter.Owner.GetId(), waiter.AwaitedKey
 	_ = routing.DispatchKeys(ctx, c.router, toLeader, []keys.Key{request.Key}, getKey, func(ctx context.Context, batch routing.KeyBatch[keys.Key]) ([]keys.Key, error) {
 		response, _ := routing.Call(ctx, batch.Store, protocol.StoreFindRowLockBlockers, request)
 		blockers = response.GetBlockers()
@@ -155,16 +174,16 @@ func (c *Client) findSessionCycle(ctx context.Context, sessions waitingSessions,
 		return &protocol.RowLockBlocker{Owner: &protocol.RowLockOwner{ProcessId: processID}}
 	}
 	holders := protocol.IndexSessionLocks(maps.Values(sessions))
-	cycle := findCycle(newNode(processID), getID, isPassed, func(current *protocol.RowLockBlocker) []*protocol.RowLockBlocker {
+	cycle := listProcessIDs(findCycle(newNode(processID), getID, isPassed, func(current *protocol.RowLockBlocker) []*protocol.RowLockBlocker {
 		session := sessions[current.Owner.GetProcessId()]
 		// Another transaction of the same session, such as one of an online build, is no blocker that this search could end.
-		blockers := slices.DeleteFunc(c.findBlockers(ctx, cmp.Or(session.GetAwaitedRow(), current), false),
+		blockers := slices.DeleteFunc(c.findBlockers(ctx, cmp.Or(session.GetAwaitedRow(), current), &protocol.RowLockBlockersRequest{}),
 			func(blocker *protocol.RowLockBlocker) bool { return getID(blocker.Owner) == getID(current.Owner) })
 		for _, holder := range holders.ListBlockers(session) {
 			blockers = append(blockers, newNode(holder.ProcessID))
 		}
 		return blockers
-	})
+	}))
 	if !slices.ContainsFunc(cycle, func(id uint32) bool { return len(sessions[id].GetAwaited()) > 0 }) {
 		return nil // searchRowDeadlocks chooses the victim.
 	}

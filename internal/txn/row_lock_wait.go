@@ -93,7 +93,9 @@ func (c *Client) awaitRowLock(
 				request.Sequence = beginRequest(locks, batch)
 				start := time.Now()
 				response, err := routing.Call(ctx, batch.Store, protocol.StoreAwaitRowLock, request)
-				if stagingID = response.GetBlockingStagingId(); stagingID != 0 {
+				if cycle := response.GetDeadlockCycle(); len(cycle) > 0 {
+					return nil, &DeadlockError{Cycle: cycle}
+				} else if stagingID = response.GetBlockingStagingId(); stagingID != 0 {
 					return nil, nil
 				} else if response.GetIsGranted() && locks.acceptGrant(request.Key, response.LeaderVersion, func() { record(response.HeldMode) }) {
 					return nil, nil

@@ -172,3 +172,20 @@ func TestWaitersBehindAnIdleHolderSendFewMessages(t *testing.T) {
 		}
 	})
 }
+
+func TestDeadlockEndsAtOnceIfItsOldestTransactionClosesIt(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		const lockRow = "SELECT 1 FROM accounts WHERE id = %d FOR UPDATE"
+		for attempt := range 4 {
+			f.First.Run("BEGIN; " + fmt.Sprintf(lockRow, 1))
+			f.Second.Run("BEGIN; " + fmt.Sprintf(lockRow, 2))
+			youngest := f.Second.Send(fmt.Sprintf(lockRow, 1))
+			time.Sleep(5*time.Second + time.Duration(attempt)*130*time.Millisecond)
+			startTime := time.Now()
+			f.First.Run(fmt.Sprintf(lockRow, 2) + "; COMMIT")
+			require.Less(t, time.Since(startTime), 50*time.Millisecond)
+			require.Equal(t, "error 40P01", <-youngest)
+			f.Second.Run("ROLLBACK")
+		}
+	})
+}

@@ -34,7 +34,9 @@ func (m *Manager) AwaitRowLock(ctx context.Context, request *protocol.AwaitRowLo
 			m.RowLocks.Cancel(waiter)
 			return &protocol.AwaitRowLockResponse{BlockingStagingId: stagingID}, err
 		}
-		m.RowLocks.Cancel(waiter)
+		if m.RowLocks.Cancel(waiter); waiter.DeadlockCycle != nil {
+			return &protocol.AwaitRowLockResponse{DeadlockCycle: waiter.DeadlockCycle}, nil
+		}
 	}
 	return &protocol.AwaitRowLockResponse{Routes: m.config.Host.FindRoutes(keys.PointSpan(key))}, ctx.Err()
 }
@@ -43,9 +45,12 @@ func (m *Manager) AwaitRowLock(ctx context.Context, request *protocol.AwaitRowLo
 // committing on a slow store, so sends one request in each maxBlockerWait.
 func (m *Manager) FindRowLockBlockers(ctx context.Context, request *protocol.RowLockBlockersRequest) (*protocol.RowLockBlockersResponse, error) {
 	isOlder := func(blocker *protocol.RowLockBlocker) bool { return blocker.Owner.GetId() < request.GetWaiterId() }
-	for start := time.Now(); ; {
+	if len(request.GetDeadlockCycle()) > 0 {
+		m.RowLocks.FailWaiter(request.GetWaiterId(), request.GetKey(), request.DeadlockCycle)
+	}
+	for start, acceptsAny := time.Now(), request.GetAcceptsPresentBlocker(); ; acceptsAny = false {
 		blockers := m.RowLocks.FindBlockers(request.GetWaiterId(), request.GetKey())
-		if !request.GetAwaitsOlderBlocker() || slices.ContainsFunc(blockers, isOlder) || time.Since(start) >= maxBlockerWait ||
+		if !request.GetAwaitsOlderBlocker() || acceptsAny && len(blockers) > 0 || slices.ContainsFunc(blockers, isOlder) || time.Since(start) >= maxBlockerWait ||
 			m.FindLeadership(m.config.Host.FindReplica(request.GetKey())) == nil || !timeutil.Sleep(ctx, timeouts.GetDeadlockCheckDelay(time.Since(start))) {
 			return &protocol.RowLockBlockersResponse{Blockers: blockers}, nil
 		}

@@ -14,6 +14,8 @@ type Waiter struct {
 	Done chan struct{}
 	// Result is final once Done is closed.
 	Result
+	// DeadlockCycle is set by FailWaiter, before Done is closed.
+	DeadlockCycle []uint32
 
 	owner   *owner
 	lock    *lock
@@ -92,13 +94,31 @@ func (l *lock) grantQueued() {
 	}
 }
 
+// FailWaiter ends the wait of the owner with waiterID, if that is for key.
+func (t *Table) FailWaiter(waiterID uint64, key keys.Key, deadlockCycle []uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if requester := t.findWaiterLocked(waiterID, key); requester != nil {
+		requester.waiter.DeadlockCycle = deadlockCycle
+		t.cancelWaitLocked(requester.waiter)
+	}
+}
+
+// findWaiterLocked returns nil unless the owner with waiterID is in the queue of key.
+func (t *Table) findWaiterLocked(waiterID uint64, key keys.Key) *owner {
+	if requester := t.owners[waiterID]; requester != nil && requester.waiter != nil && requester.waiter.lock.key == string(key) {
+		return requester
+	}
+	return nil
+}
+
 // FindBlockers returns those holders that the waiter waits for, directly or behind others in the queue of key,
 // and that wait for a lock themselves.
 func (t *Table) FindBlockers(waiterID uint64, key keys.Key) (blockers []*protocol.RowLockBlocker) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	requester := t.owners[waiterID]
-	if requester == nil || requester.waiter == nil || requester.waiter.lock.key != string(key) {
+	requester := t.findWaiterLocked(waiterID, key)
+	if requester == nil {
 		return nil
 	}
 	for _, granted := range requester.waiter.lock.grants {
