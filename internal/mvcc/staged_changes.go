@@ -185,7 +185,9 @@ func (l *stagingList) findPendingWrite(iterator *pebble.Iterator, key keys.Key, 
 }
 
 func (l *stagingList) hasPendingWrites(includesInserts bool) bool {
-	return slices.ContainsFunc(l.listPending(), func(entry *protocol.Staging) bool { return entry.HasChanges || includesInserts && entry.State == stagingOpen })
+	return slices.ContainsFunc(l.listPending(), func(entry *protocol.Staging) bool {
+		return entry.HasChanges || includesInserts && entry.State == stagingOpen
+	})
 }
 
 // findPendingWrite is that of stagings, in the current state of Pebble.
