@@ -16,7 +16,7 @@ var partitionMutations = []mutation{
 	},
 	{
 		"a rebase adds an overlapping partition", "sql/catalog/rebase.go",
-		" || !current.canAddPartition(added, base)", "", "integration/partitions NeverOverlap",
+		" || onlyAdds && !current.canAddPartition(changed, base)", "", "integration/partitions NeverOverlap",
 	},
 	{
 		"a holder writes partitions without their locks", "sql/session/table_locks.go",

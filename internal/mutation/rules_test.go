@@ -313,7 +313,11 @@ var mutations = []mutation{
 	},
 	{
 		"a table lock does not wait for the commits in flight", "sql/tablelock/holder.go",
-		"getDrainedTS := m.waitForCheckedCommits", "getDrainedTS := m.meta.GetTimestamp", "integration/ddl CheckedCommit",
+		"m.waitForCheckedCommits(ctx)", "m.meta.GetTimestamp(ctx)", "integration/ddl CheckedCommit",
+	},
+	{
+		"a change ignores the locks of the tables that it has written", "sql/session/commit_change.go",
+		"err != nil || len(writtenTables) == 0", "err != nil || len(writtenTables) >= 0", "integration/ddl HasWrittenALockedTable",
 	},
 	{
 		"a commit ignores the tables that it has only read", "sql/session/commit.go",
