@@ -92,3 +92,18 @@ func TestRestoreOfTablesAddsWhatTheyUse(t *testing.T) {
 		c.RequireResult("SELECT count(*) FROM pg_tables WHERE tablename = 'payments' AND tableowner = 'tessel'", "1")
 	})
 }
+
+func TestRowOfRestoredPartitionMovesToASiblingWithItsHiddenKey(t *testing.T) {
+	harness.RunWithVolume(t, func(t *testing.T, volume *harness.BackupVolume) {
+		const createParent = "CREATE TABLE events (day int, note text) PARTITION BY RANGE (day); CREATE INDEX ON events (note);"
+		source, target := volume.StartCluster(t, 1).First, volume.StartCluster(t, 1).First
+		source.Run(createParent + "CREATE TABLE events_old PARTITION OF events FOR VALUES FROM (0) TO (10); INSERT INTO events VALUES (1, 'old')")
+		source.Run(harness.CreateBackup)
+		target.Run(createParent + "CREATE TABLE events_new PARTITION OF events FOR VALUES FROM (10) TO (20); INSERT INTO events VALUES (11, 'new')")
+		target.Run(formatCall("restore_backup", "tables => 'events_old'"))
+		target.Run("ALTER TABLE events ATTACH PARTITION events_old FOR VALUES FROM (0) TO (10)")
+		target.Run("UPDATE events SET day = 12 WHERE note = 'old'")
+		target.RequireResult("SELECT * FROM events_new ORDER BY day", "11|new\n12|old")
+		target.Run("CALL tessel.verify_replicas(false)")
+	})
+}

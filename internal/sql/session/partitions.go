@@ -30,6 +30,10 @@ func (x *execution) newRouting(table *catalog.Relation) dml.Routing {
 	return dml.Routing{}
 }
 
+func (u partitionUser) NextRowID() (int64, error) {
+	return u.Cluster().Catalog.Counters.NextRowID(u.ctx)
+}
+
 func (u partitionUser) BindChecks(partition, parent *catalog.Relation, table *schema.Table) ([]planner.Check, error) {
 	if err := checkUniqueIndexesIntact(table); err != nil {
 		return nil, err

@@ -21,6 +21,8 @@ type PartitionUser interface {
 	// BindChecks precedes the first new row of a partition with constraints of its own. It fails if they cannot be enforced.
 	// table is partition with the columns of parent.
 	BindChecks(partition, parent *catalog.Relation, table *schema.Table) ([]planner.Check, error)
+	// NextRowID returns an unused hidden key.
+	NextRowID() (int64, error)
 }
 
 // Routing is the part of a Writer that is set only if its target is partitioned, or is a partition.
@@ -147,6 +149,14 @@ func (w *Writer) moveToPartition(oldRow, newRow []types.Datum) error {
 	}
 	if err := w.checkRow(newRow); err != nil {
 		return err
+	}
+	if table := w.Table.Table; table.HasHiddenKey() {
+		// A restored partition has the hidden keys of another cluster, which its siblings may have too.
+		rowID, err := w.User.NextRowID()
+		if err != nil {
+			return err
+		}
+		newRow[table.PrimaryKey[0]] = types.NewInt(rowID)
 	}
 	w.encodeRow(newRow)
 	entries := []rowcodec.Entry{{Key: bytes.Clone(w.key), Value: bytes.Clone(w.value), IsUnique: true}}

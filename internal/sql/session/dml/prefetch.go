@@ -37,6 +37,8 @@ type predictedUser struct{}
 
 func (predictedUser) UsePartition(*catalog.Relation) error { return nil }
 
+func (predictedUser) NextRowID() (int64, error) { return 0, nil }
+
 func (predictedUser) BindChecks(_, _ *catalog.Relation, _ *schema.Table) ([]planner.Check, error) {
 	return nil, nil
 }
