@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -90,5 +91,26 @@ func TestDroppedDefinitionsOfOpenTransactionsAreBounded(t *testing.T) {
 		f.First.RequireError(create, sqlerror.OutOfMemory)
 		readers[0].Run("COMMIT")
 		f.First.Run(create)
+	})
+}
+
+func TestTemporaryDefinitionsDoNotCountAgainstPermanentOnes(t *testing.T) {
+	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+		f.First.Run("CREATE TABLE notes " + largeColumns + " PARTITION BY RANGE (id);" + formatPartitions("", 0, 22))
+		f.Second.Run("CREATE TEMP TABLE first " + largeColumns + "; CREATE TEMP TABLE second " + largeColumns + "; CREATE TEMP TABLE third " + largeColumns)
+		f.Second.RequireError("CREATE TEMP TABLE fourth "+largeColumns, sqlerror.ProgramLimitExceeded)
+		f.First.Run(formatPartitions("", 22, 25))
+		f.First.RequireError(formatPartitions("", 25, 26), sqlerror.ProgramLimitExceeded)
+	})
+}
+
+func TestPartitionPolicyContinuesAtTheLimitOfTheCatalog(t *testing.T) {
+	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+		f.First.Run("CREATE TABLE notes " + largeColumns + " PARTITION BY RANGE (id);" + formatPartitions("", 0, 22))
+		f.First.Run("CREATE TABLE payments " + strings.Replace(largeColumns, "id int", "at timestamptz DEFAULT now()", 1) +
+			" PARTITION BY RANGE (at) WITH (partition_interval = '10 seconds', partition_premake = 1)")
+		f.First.RequireError(formatPartitions("", 22, 23), sqlerror.ProgramLimitExceeded)
+		time.Sleep(25 * time.Second)
+		f.First.Run("INSERT INTO payments DEFAULT VALUES")
 	})
 }

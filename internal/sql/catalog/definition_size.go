@@ -100,6 +100,8 @@ type snapshotSize struct {
 	uncommittedBytes, addedBytes int64
 }
 
+func (s snapshotSize) getPermanentBytes() int64 { return s.totalBytes - s.temporaryBytes }
+
 // recordSize counts relation, which s gains, or with the sign -1 loses.
 func (s *Snapshot) recordSize(relation *Relation, sign int64) {
 	growth := sign * relation.sizeBytes

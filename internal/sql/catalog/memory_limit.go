@@ -18,11 +18,13 @@ const (
 	catalogsPerPool = 3
 	// temporaryDivisor gives the part of that limit for temporary objects, which any role may create.
 	temporaryDivisor = 2
+	// policyReserveDivisor gives the part of that limit by which a partition policy may exceed it, because writers need its partitions.
+	policyReserveDivisor = 8
 )
 
 // definitionMemory tracks the committed definitions on a gateway. Catalog.mu guards it.
 type definitionMemory struct {
-	// account has the newest snapshot, up to the limit.
+	// account has the newest snapshot, up to the limits.
 	account admission.MemoryAccount
 	// replaced has the relations that the newest snapshot lacks, and that an older one may still hold.
 	replaced []replacedRelation
@@ -65,7 +67,8 @@ func (c *Catalog) recordLoad(loaded *Snapshot) (keptCount int) {
 		m.recordReplaced(loaded, newest)
 	} else {
 		m.recordReplaced(newest, loaded)
-		_ = m.account.Resize(min(loaded.size.totalBytes, c.getMemoryLimit())) // A load cannot be refused, and the next one charges again.
+		permanentBytes := min(loaded.size.getPermanentBytes(), c.getMemoryLimit())
+		_ = m.account.Resize(permanentBytes + min(loaded.size.temporaryBytes, c.getMemoryLimit()/temporaryDivisor)) // A load cannot be refused, and the next one charges again.
 	}
 	if m.measureReplaced() > c.getMemoryLimit()/2 {
 		return 1
@@ -74,7 +77,13 @@ func (c *Catalog) recordLoad(loaded *Snapshot) (keptCount int) {
 }
 
 // CheckGrowth fails with SQLSTATE 54000 if changed is above a limit of the catalog, and larger than previous.
+// Temporary definitions do not count against permanent ones, because any role may create them.
 func (c *Catalog) CheckGrowth(previous, changed *Snapshot) error {
+	return c.checkGrowth(previous, changed, 0)
+}
+
+// checkGrowth is CheckGrowth with reserveBytes more for the permanent definitions.
+func (c *Catalog) checkGrowth(previous, changed *Snapshot, reserveBytes int64) error {
 	newError := func(subject string, limitBytes int64) error {
 		return sqlerror.New(sqlerror.ProgramLimitExceeded, "the definitions of %s would exceed the limit of %d bytes of memory", subject, limitBytes).
 			WithHint("Drop tables or partitions, or raise --memory-limit of all gateways.")
@@ -82,7 +91,9 @@ func (c *Catalog) CheckGrowth(previous, changed *Snapshot) error {
 	switch limitBytes := c.getMemoryLimit(); {
 	case changed.size.temporaryBytes > max(limitBytes/temporaryDivisor, previous.size.temporaryBytes):
 		return newError("all temporary objects", limitBytes/temporaryDivisor)
-	case changed.size.totalBytes > max(limitBytes, previous.size.totalBytes):
+	case changed.size.getPermanentBytes() > previous.size.getPermanentBytes() && changed.size.getPermanentBytes()-reserveBytes > limitBytes:
+		return newError("all permanent objects", limitBytes+reserveBytes)
+	case changed.size.temporaryBytes > previous.size.temporaryBytes && changed.size.totalBytes > max(limitBytes, previous.size.totalBytes):
 		return newError("all objects", limitBytes)
 	default:
 		return nil
@@ -111,10 +122,17 @@ func (c *Catalog) checkReplaced() error {
 }
 
 // LimitGrowth makes each later Put fail at a limit of the catalog. charge is nil, or is called with the resulting snapshot, and may refuse it.
-func (e *Editor) LimitGrowth(charge func(*Snapshot) error) {
+func (e *Editor) LimitGrowth(charge func(*Snapshot) error) { e.limitGrowth(0, charge) }
+
+// LimitPolicyGrowth is LimitGrowth for a partition policy, which has a reserve.
+func (e *Editor) LimitPolicyGrowth() {
+	e.limitGrowth(e.catalog.getMemoryLimit()/policyReserveDivisor, nil)
+}
+
+func (e *Editor) limitGrowth(reserveBytes int64, charge func(*Snapshot) error) {
 	initial, isReplacedChecked := e.snapshot, false
 	e.checkChange = func(changed *Snapshot) error {
-		if err := e.catalog.CheckGrowth(initial, changed); err != nil {
+		if err := e.catalog.checkGrowth(initial, changed, reserveBytes); err != nil {
 			return err
 		}
 		if !isReplacedChecked {

@@ -147,7 +147,7 @@ func (m *PartitionMaintainer) runChange(ctx context.Context, change policyChange
 		case change.expiredID != 0:
 			return executor.DropRelations(ctx, []*catalog.Relation{editor.Snapshot().LookupID(change.expiredID)}, false)
 		default:
-			editor.LimitGrowth(nil)
+			editor.LimitPolicyGrowth()
 			return executor.createPolicyPartition(ctx, editor.Snapshot().LookupID(change.parentID), change.missing)
 		}
 	}, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) error {
