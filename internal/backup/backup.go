@@ -62,6 +62,9 @@ type Job struct {
 	ReportProgress func(text string)
 	// ReportFinding passes on what a restore has left out.
 	ReportFinding func(text string)
+
+	// failedStores is set while the job has stores write.
+	failedStores *failedStores
 }
 
 // Create writes a backup of all relations and roles.
@@ -71,6 +74,7 @@ func (j Job) Create(ctx context.Context) (summary string, err error) {
 		return "", err
 	}
 	defer reader.Close()
+	j.failedStores = &failedStores{}
 	return j.writeBackup(ctx, reader, nil)
 }
 
@@ -104,25 +108,25 @@ func (j Job) writeBackup(ctx context.Context, reader *txn.Transaction, loggedSpa
 	if manifest.Catalog, err = destination.WriteCatalog(ctx, encodedImage); err != nil {
 		return "", err
 	}
+	if manifest.Statistics, err = writeStatisticsFiles(ctx, reader, image, destination); err != nil {
+		return "", err
+	}
 	spans := loggedSpans
 	if spans == nil {
 		spans = image.ListSpans()
 	}
-	if manifest.Parts, err = j.exportSpans(ctx, reader.ReadTS(), spans); err != nil {
+	if manifest.Parts, err = j.exportSpans(ctx, destination, reader.ReadTS(), spans); err != nil {
 		return "", err
 	}
 	if err := manifest.CheckCoverage(image.ListSpans()); err != nil {
 		return "", err
-	}
-	if err := j.checkSizes(ctx, destination, manifest); err != nil {
-		return "", sqlerror.From(err).WithHint(sharedLocationHint)
 	}
 	description := describeBackup(manifest, image, &changeLog{targetTS: manifest.Timestamp}) + describeIncompleteTables(image, manifest.IncompleteTableIDs)
 	return "backed up " + description, destination.WriteManifest(ctx, manifest)
 }
 
 // exportSpans has the stores write the rows of spans, and returns the parts in key order.
-func (j Job) exportSpans(ctx context.Context, readTS protocol.Timestamp, spans []keys.Span) ([]archive.Part, error) {
+func (j Job) exportSpans(ctx context.Context, destination *archive.Archive, readTS protocol.Timestamp, spans []keys.Span) ([]archive.Part, error) {
 	regions, err := j.Meta.ListRegions(ctx, spans...)
 	if err != nil {
 		return nil, err
@@ -130,48 +134,72 @@ func (j Job) exportSpans(ctx context.Context, readTS protocol.Timestamp, spans [
 	var mutex sync.Mutex
 	var parts []archive.Part
 	var regionCount, rowCount int64
-	recordPart := func(covered []keys.Span, response *protocol.ExportResponse) {
+	recordPart := func(covered []keys.Span, file archive.File, response *protocol.ExportResponse) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		parts = append(parts, archive.Part{
-			Spans: covered, RowCount: response.RowCount, RowBytes: response.RowBytes,
-			File: archive.File{Name: response.FileName, SizeBytes: response.FileBytes, SHA256: response.Sha256},
-		})
+		parts = append(parts, archive.Part{Spans: covered, RowCount: response.RowCount, RowBytes: response.RowBytes, File: file})
 		regionCount, rowCount = regionCount+response.RegionCount, rowCount+response.RowCount
 		j.ReportProgress(fmt.Sprintf("backed up %d of about %d regions, %s rows", regionCount, max(regionCount, int64(len(regions))), humanize.Comma(rowCount)))
 	}
-	err = j.Router.VisitSpans(ctx, spans, exportLimits, func(ctx context.Context, store *routing.Store, spans []keys.Span) (rejected []keys.Span, err error) {
+	export := func(ctx context.Context, location *protocol.BackupLocation, store *routing.Store, spans []keys.Span) (rejected []keys.Span, err error) {
 		for pending := keys.NewSpanSet(spans...); !pending.IsEmpty(); {
-			request := &protocol.ExportRequest{Location: j.Location, ReadTs: uint64(readTS), Spans: protocol.NewSpans(pending.Spans())}
+			request := &protocol.ExportRequest{Location: location, ReadTs: uint64(readTS), Spans: protocol.NewSpans(pending.Spans())}
 			response, err := routing.Call(ctx, store, protocol.StoreExport, request)
 			if err != nil {
 				return append(rejected, pending.Spans()...), j.convertStoreError(store, err)
 			} else if response.IsTooOld {
 				return nil, &txn.SnapshotTooOldError{Timestamp: readTS}
 			}
+			file := archive.File{Name: response.FileName, SizeBytes: response.FileBytes, SHA256: response.Sha256}
+			if response.RowCount > 0 {
+				if err := checkExportedFile(ctx, destination, file); err != nil {
+					return append(rejected, pending.Spans()...), err
+				}
+			}
 			covered, newlyRejected := protocol.KeySpans(response.Spans), protocol.KeySpans(response.Rejection.GetSpans())
 			if len(covered) > 0 {
-				recordPart(covered, response)
+				recordPart(covered, file, response)
 			}
 			j.Router.UpdateRoutes(response.Rejection.GetRoutes())
 			rejected = append(rejected, newlyRejected...)
 			pending = pending.Subtract(keys.NewSpanSet(slices.Concat(covered, newlyRejected)...))
 		}
 		return rejected, nil
+	}
+	err = j.Router.VisitSpans(ctx, spans, exportLimits, func(ctx context.Context, store *routing.Store, spans []keys.Span) ([]keys.Span, error) {
+		return j.exportWithFallback(ctx, store, spans, export)
 	})
 	slices.SortFunc(parts, func(a, b archive.Part) int { return keys.CompareStarts(a.Spans[0], b.Spans[0]) })
 	return parts, err
 }
 
-// convertStoreError names the store in an error of its handler, and returns any other as it is.
+// convertStoreError returns an *exportError that names the store for an error of its handler, and any other as it is.
 func (j Job) convertStoreError(store *routing.Store, err error) error {
 	if !clustererror.HasType[*transport.RemoteError](err) {
 		return err
 	}
-	return sqlerror.New(sqlerror.IOError, "%s: %v", j.Meta.FindStore(store.ID).GetName(), err).WithHint(sharedLocationHint)
+	return &exportError{sqlerror.New(sqlerror.IOError, "%s: %v", j.Meta.FindStore(store.ID).GetName(), err).WithHint(sharedLocationHint)}
+}
+
+// checkExportedFile fails with an *exportError if the gateway does not see the file that a store has written.
+func checkExportedFile(ctx context.Context, destination *archive.Archive, file archive.File) error {
+	err := destination.CheckSize(ctx, file)
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	converted := sqlerror.From(err).WithHint(sharedLocationHint)
+	if converted.Code == sqlerror.DataCorrupted {
+		return &exportError{converted}
+	}
+	return converted
 }
 
 func (j Job) checkSizes(ctx context.Context, source *archive.Archive, manifest *archive.Manifest) error {
+	for _, file := range manifest.Statistics {
+		if err := source.CheckSize(ctx, file); err != nil {
+			return err
+		}
+	}
 	return j.visitFiles(ctx, manifest, "found", func(ctx context.Context, part archive.Part) error { return source.CheckSize(ctx, part.File) })
 }
 

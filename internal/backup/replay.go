@@ -39,8 +39,16 @@ type changeLog struct {
 	targetTS protocol.Timestamp
 	// files is in the order of their pieces.
 	files []logFile
-	// catalogValues has the last value of each key of the catalog that has changed, or nil.
+	// catalogValues has the last value of each key of the image that has changed, or nil.
 	catalogValues map[string][]byte
+	// statisticsVersions has the last version of each key of the statistics that has changed. Their values stay in the pieces of intervals.
+	statisticsVersions map[string]loggedVersion
+	intervals          []archive.Interval
+}
+
+type loggedVersion struct {
+	commitTS   protocol.Timestamp
+	pieceIndex int
 }
 
 type logFile struct {
@@ -56,7 +64,11 @@ func (j Job) findTarget(ctx context.Context, location *archive.Archive) (protoco
 		case err != nil || endTS == 0:
 			return 0, err
 		case j.TargetTS == 0:
-			return location.FindCoveredEnd(ctx, endTS)
+			coveredTS, err := location.FindCoveredEnd(ctx, endTS)
+			if err == nil && coveredTS < endTS {
+				j.ReportFinding("leaving out the log up to " + archive.FormatTime(endTS) + ": it has resumed after a gap, and has no complete full backup since")
+			}
+			return coveredTS, err
 		case j.TargetTS <= endTS:
 			return j.TargetTS, nil
 		}
@@ -70,22 +82,25 @@ func (j Job) findTarget(ctx context.Context, location *archive.Archive) (protoco
 // readLog reads the pieces of chain.
 func (j Job) readLog(ctx context.Context, location *archive.Archive, chain archive.Chain, targetTS protocol.Timestamp) (*changeLog, error) {
 	j.ReportProgress(fmt.Sprintf("reading %d pieces of the log", len(chain.Intervals)))
-	log := &changeLog{Archive: location, targetTS: targetTS, catalogValues: map[string][]byte{}}
+	log := &changeLog{Archive: location, targetTS: targetTS, catalogValues: map[string][]byte{}, statisticsVersions: map[string]loggedVersion{}, intervals: chain.Intervals}
+	statisticsSpan := catalog.GetStatisticsSpan()
 	pieces, commitTimestamps := make([]*archive.Piece, len(chain.Intervals)), map[string]protocol.Timestamp{}
 	var mutex sync.Mutex
 	err := j.visitConcurrently(ctx, len(pieces), func(ctx context.Context, i int) (err error) {
-		if pieces[i], err = location.ReadPiece(ctx, chain.Intervals[i]); err != nil {
-			return err
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		for change := range pieces[i].Catalog.All() {
-			if key := string(change.Key); commitTimestamps[key] < change.CommitTS && change.CommitTS <= targetTS {
-				commitTimestamps[key], log.catalogValues[key] = change.CommitTS, bytes.Clone(change.Value)
+		pieces[i], err = location.ReadCatalogChanges(ctx, chain.Intervals[i], func(change archive.Change) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			key := string(change.Key)
+			if change.CommitTS <= commitTimestamps[key] || change.CommitTS > targetTS {
+				return nil
+			} else if commitTimestamps[key] = change.CommitTS; statisticsSpan.ContainsKey(change.Key) {
+				log.statisticsVersions[key] = loggedVersion{change.CommitTS, i}
+			} else {
+				log.catalogValues[key] = bytes.Clone(change.Value)
 			}
-		}
-		pieces[i].Catalog = nil
-		return nil
+			return nil
+		})
+		return err
 	})
 	if err != nil {
 		return nil, err

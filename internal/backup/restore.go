@@ -11,6 +11,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
+	"tessel/internal/txn"
 )
 
 // abandonTimeout bounds the attempt to delete the rows of a restore that has failed or was canceled.
@@ -144,6 +145,9 @@ func (j Job) Check(ctx context.Context) (summary string, err error) {
 		}); err != nil {
 			return err
 		}
+		if err := visitStatistics(ctx, backup, log, func(txn.Row) error { return nil }); err != nil {
+			return err
+		}
 		j.ReportProgress(fmt.Sprintf("checking %d files of the log", len(log.files)))
 		return j.visitConcurrently(ctx, len(log.files), func(ctx context.Context, i int) error {
 			_, err := log.ReadChanges(ctx, log.files[i].piece, log.files[i].ChangeFile)
@@ -169,6 +173,9 @@ func (j Job) Restore(ctx context.Context) (summary string, err error) {
 			return err
 		}
 		if err := j.replayLog(ctx, log, restoration); err != nil {
+			return err
+		}
+		if err := j.restoreStatistics(ctx, backup, log, restoration); err != nil {
 			return err
 		}
 		return restoration.Publish(ctx, backup.manifest.IncompleteTableIDs, j.ReportFinding)

@@ -65,12 +65,12 @@ func Supervise(ctx context.Context, services Job, gatewayName string, logger *sl
 }
 
 func (j Job) canReachLocation(ctx context.Context, record *catalog.ContinuousBackup) bool {
-	destination, err := archive.Open(record.GetLocation(), j.FS)
+	destination, err := archive.Open(withoutWaiting(record.GetLocation()), j.FS)
 	if err != nil {
 		return false
 	}
 	defer destination.Close()
 	ctx, cancel := context.WithTimeout(ctx, timeouts.BackupTakeoverDelay)
 	defer cancel()
-	return destination.CheckOwner(ctx, record.OwnerID) == nil
+	return destination.CheckWritable(ctx, record.OwnerID) == nil
 }

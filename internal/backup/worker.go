@@ -10,6 +10,7 @@ import (
 
 	"tessel/internal/backup/archive"
 	"tessel/internal/clustererror"
+	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
@@ -30,6 +31,9 @@ const (
 
 var fullRetryBackoff = timeutil.Backoff{Min: firstFullRetryDelay, Max: time.Hour}
 
+// errRolledBack ends a backup whose location has a history that the cluster has lost.
+var errRolledBack = errors.New("the location has a later log than this cluster has written, so the cluster runs on an old copy of its disks or has lost writes of the catalog")
+
 // worker runs the continuous backup in one epoch. A worker that was replaced may still write pieces and full backups. They
 // are as true as its successor's, so only the record needs fencing.
 type worker struct {
@@ -45,6 +49,10 @@ type worker struct {
 	// isFullRunning is set from the start of a full backup until another may begin.
 	isFullRunning    bool
 	fullFailureCount int
+	// recordedTS is the highest ThroughTS that the stored record is known to have had.
+	recordedTS protocol.Timestamp
+	// isHistoryChecked is set once the location is known to have no later history. Only extendLog uses it.
+	isHistoryChecked bool
 	// hasProgress makes the next heartbeat immediate.
 	hasProgress syncutil.Signal
 }
@@ -57,9 +65,10 @@ func runWorker(ctx context.Context, services Job, seenEpoch uint64, gatewayName 
 	if err != nil {
 		return err
 	}
-	w := &worker{Job: services, logger: logger, record: *record, hasProgress: syncutil.NewSignal()}
+	services.failedStores = &failedStores{}
+	w := &worker{Job: services, logger: logger, record: *record, recordedTS: record.ThroughTS, hasProgress: syncutil.NewSignal()}
 	w.Location, w.Options, w.ReportProgress = record.GetLocation(), record.BackupOptions, func(string) {}
-	if w.destination, err = archive.Open(w.Location, w.FS); err != nil {
+	if w.destination, err = archive.Open(withoutWaiting(w.Location), w.FS); err != nil {
 		return err
 	}
 	defer w.destination.Close()
@@ -105,11 +114,15 @@ func (w *worker) sendHeartbeats(ctx context.Context) error {
 }
 
 func (w *worker) storeProgress(ctx context.Context) (*catalog.ContinuousBackup, error) {
-	return w.Catalog.UpdateContinuousBackup(ctx, w.getRecord().Epoch, func(stored *catalog.ContinuousBackup) {
+	stored, err := w.Catalog.UpdateContinuousBackup(ctx, w.getRecord().Epoch, func(stored *catalog.ContinuousBackup) {
 		current := w.getRecord()
 		stored.ThroughTS, stored.FirstFullTS, stored.LastFullTS = current.ThroughTS, max(stored.FirstFullTS, current.FirstFullTS), current.LastFullTS
 		stored.LogError, stored.FullError, stored.LacksLocation = current.LogError, current.FullError, current.LacksLocation
 	})
+	if err == nil {
+		w.editRecord(func(*catalog.ContinuousBackup) { w.recordedTS = max(w.recordedTS, stored.ThroughTS) })
+	}
+	return stored, err
 }
 
 // extendLog writes pieces until ctx ends or changes are lost.
@@ -121,11 +134,13 @@ func (w *worker) extendLog(ctx context.Context) error {
 		case ctx.Err() != nil:
 		case err != nil && clustererror.Convert(err).Code == sqlerror.SnapshotTooOld:
 			return w.recordLostChanges(ctx, record)
+		case errors.Is(err, errRolledBack):
+			return w.recordFailure(ctx, record, err.Error()+". Start the backup again, at a new location if the original cluster still runs")
 		case err != nil:
 			w.editRecord(func(record *catalog.ContinuousBackup) { w.recordError(&record.LogError, "extend its log", err) })
 			timeutil.Sleep(ctx, timeouts.BackupHeartbeatInterval)
 		default:
-			w.recordPiece(ctx, interval.ThroughTS)
+			w.recordPiece(ctx, interval.ThroughTS, isCaughtUp)
 			if w.hasProgress.Notify(); isCaughtUp {
 				timeutil.Sleep(ctx, timeouts.BackupPieceInterval-time.Since(startTime))
 			}
@@ -140,8 +155,15 @@ func (w *worker) writeNextPiece(ctx context.Context, record catalog.ContinuousBa
 	if record.ThroughTS < w.Meta.GetSafePoint() {
 		return archive.Interval{}, false, &txn.SnapshotTooOldError{Timestamp: record.ThroughTS}
 	}
-	err := w.destination.CheckOwner(ctx, record.OwnerID)
+	checkLocation := w.destination.CheckOwner
+	if record.LogError.Code != "" {
+		checkLocation = w.destination.CheckWritable
+	}
+	err := checkLocation(ctx, record.OwnerID)
 	if w.editRecord(func(record *catalog.ContinuousBackup) { record.LacksLocation = err != nil }); err != nil {
+		return archive.Interval{}, false, err
+	}
+	if err := w.checkHistory(ctx, record); err != nil {
 		return archive.Interval{}, false, err
 	}
 	now, err := w.Meta.GetTimestamp(ctx)
@@ -149,7 +171,26 @@ func (w *worker) writeNextPiece(ctx context.Context, record catalog.ContinuousBa
 		return archive.Interval{}, false, err
 	}
 	interval := archive.Interval{AfterTS: record.ThroughTS, ThroughTS: min(now, record.ThroughTS.Add(maxPieceDuration))}
-	return interval, interval.ThroughTS == now, w.writePiece(ctx, w.destination, archive.Piece{Interval: interval, StartsLog: interval.AfterTS == record.StartTS})
+	// The record is read again, so that the piece names each full backup that was complete before its end.
+	piece := archive.Piece{Interval: interval, StartsLog: interval.AfterTS == record.StartTS}
+	var recordedTS protocol.Timestamp
+	w.editRecord(func(current *catalog.ContinuousBackup) {
+		piece.LastFullTS, recordedTS = current.LastFullTS, w.recordedTS
+	})
+	return interval, interval.ThroughTS == now, w.writePiece(ctx, w.destination, piece, recordedTS)
+}
+
+// checkHistory precedes the worker's first piece. The stored record never goes back, unless the cluster has lost that write.
+func (w *worker) checkHistory(ctx context.Context, record catalog.ContinuousBackup) error {
+	if w.isHistoryChecked {
+		return nil
+	}
+	recordedTS, err := w.destination.ReadRecordedEnd(ctx)
+	if err == nil && recordedTS > record.ThroughTS {
+		return errRolledBack
+	}
+	w.isHistoryChecked = err == nil
+	return err
 }
 
 // recordError sets target, and logs err unless it repeats the previous one.
@@ -167,6 +208,10 @@ func (w *worker) recordLostChanges(ctx context.Context, record catalog.Continuou
 	if record.LogError.Message != "" {
 		message += ". Its last error was: " + record.LogError.Message
 	}
+	return w.recordFailure(ctx, record, message)
+}
+
+func (w *worker) recordFailure(ctx context.Context, record catalog.ContinuousBackup, message string) error {
 	_, err := w.Catalog.UpdateContinuousBackup(ctx, record.Epoch, func(stored *catalog.ContinuousBackup) {
 		stored.End(catalog.BackupFailed)
 		stored.Epoch, stored.ThroughTS, stored.LogError = stored.Epoch+1, record.ThroughTS, catalog.BackupError{Code: sqlerror.SnapshotTooOld, Message: message}
@@ -178,12 +223,13 @@ func (w *worker) recordLostChanges(ctx context.Context, record catalog.Continuou
 	return catalog.ErrBackupChanged
 }
 
-// recordPiece advances the record to throughTS, and begins a full backup at that timestamp if one is due.
-func (w *worker) recordPiece(ctx context.Context, throughTS protocol.Timestamp) {
+// recordPiece advances the record to throughTS, and begins a full backup at that timestamp if one is due. Only the first may begin
+// unless isCaughtUp, because a step of the clock would otherwise add one for each interval that it has skipped.
+func (w *worker) recordPiece(ctx context.Context, throughTS protocol.Timestamp, isCaughtUp bool) {
 	isDue := false
 	w.editRecord(func(record *catalog.ContinuousBackup) {
 		record.ThroughTS, record.LogError = throughTS, catalog.BackupError{}
-		isDue = !w.isFullRunning && (record.LastFullTS == 0 || throughTS.Sub(record.LastFullTS) >= record.FullInterval)
+		isDue = !w.isFullRunning && (record.LastFullTS == 0 || isCaughtUp && throughTS.Sub(record.LastFullTS) >= record.FullInterval)
 		w.isFullRunning = w.isFullRunning || isDue
 	})
 	if !isDue {
@@ -233,8 +279,13 @@ func (w *worker) writeFull(ctx context.Context, reader *txn.Transaction) error {
 	if w.Options.Keep == 0 {
 		return nil
 	}
+	clock, err := metaclient.Call(ctx, w.Meta, protocol.ListClockGaps, &protocol.MetaAck{})
+	if err != nil {
+		return err
+	}
+	// A file must also be due by this gateway's wall clock, so that one wrong clock deletes nothing.
 	expiry := w.Job
-	expiry.TargetTS = fullTS.Add(-w.Options.Keep)
+	expiry.TargetTS = min(protocol.SubtractRunningTime(fullTS, w.Options.Keep, clock.Gaps), protocol.NewTimestamp(time.Now().Add(-w.Options.Keep)))
 	firstTS, _, err := expiry.expireFiles(ctx, w.destination)
 	w.editRecord(func(record *catalog.ContinuousBackup) { record.FirstFullTS = max(record.FirstFullTS, firstTS) })
 	return err

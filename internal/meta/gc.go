@@ -109,6 +109,7 @@ func (c *garbageCollector) collectGarbage() error {
 	}
 	c.timestamps.retentionWindow.addSample(protocol.Timestamp(now.FirstTimestamp))
 	limit := uint64(c.timestamps.retentionWindow.getStart(protocol.Timestamp(now.FirstTimestamp)))
+	c.state.inspect(func() { limit = c.state.lowerToHoldsBeforeClockGaps(limit) })
 	if _, err := c.propose(c.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_RaiseSafePoint{RaiseSafePoint: limit}}); err != nil {
 		return err
 	}

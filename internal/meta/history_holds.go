@@ -58,6 +58,19 @@ func (s *state) applyHoldSwap(swap *protocol.SwapHistoryHoldRequest) protocol.Sw
 	return protocol.SwapHistoryHoldResponse_VERDICT_SWAPPED
 }
 
+// lowerToHoldsBeforeClockGaps returns retentionStart, or the oldest hold that exceeds its maximum lag only by time in clock gaps.
+// The leader calls it before it proposes a safe point, so that the replicas of all releases apply that alike.
+func (s *state) lowerToHoldsBeforeClockGaps(retentionStart uint64) uint64 {
+	limit := retentionStart
+	for _, hold := range s.gc.HistoryHolds {
+		start, maxLag, heldTS := protocol.Timestamp(retentionStart), time.Duration(hold.MaxLagNanoseconds), protocol.Timestamp(hold.Timestamp)
+		if hold.Timestamp >= s.gc.SafePoint && heldTS.Add(maxLag) < start && heldTS >= protocol.SubtractRunningTime(start, maxLag, s.cluster.ClockGaps) {
+			limit = min(limit, hold.Timestamp)
+		}
+	}
+	return limit
+}
+
 // lowerToHistoryHolds returns the highest safe point at or below retentionStart that the holds allow.
 func (s *state) lowerToHistoryHolds(retentionStart uint64) uint64 {
 	limit := retentionStart

@@ -11,7 +11,7 @@ var operationMutations = []mutation{
 	},
 	{
 		"backup trusts the stores' directories", "backup/backup.go",
-		"j.checkSizes(ctx, destination, manifest); err != nil", "ctx.Err(); err != nil", "integration/backup NotShared",
+		"checkExportedFile(ctx, destination, file); err != nil", "ctx.Err(); err != nil", "integration/backup NotShared",
 	},
 	{
 		"restore reuses the hidden keys of a gateway's block", "sql/catalog/catalog.go",

@@ -28,8 +28,10 @@ type BackupLocation struct {
 	AccessKeyId     string                 `protobuf:"bytes,2,opt,name=access_key_id,json=accessKeyId,proto3" json:"access_key_id,omitempty"`
 	SecretAccessKey string                 `protobuf:"bytes,3,opt,name=secret_access_key,json=secretAccessKey,proto3" json:"secret_access_key,omitempty"`
 	SessionToken    string                 `protobuf:"bytes,4,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Makes a node fail instead of waiting for a mount that hangs. Release 0.5.1 ignores it.
+	FailsIfUnresponsive bool `protobuf:"varint,5,opt,name=fails_if_unresponsive,json=failsIfUnresponsive,proto3" json:"fails_if_unresponsive,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *BackupLocation) Reset() {
@@ -88,6 +90,13 @@ func (x *BackupLocation) GetSessionToken() string {
 		return x.SessionToken
 	}
 	return ""
+}
+
+func (x *BackupLocation) GetFailsIfUnresponsive() bool {
+	if x != nil {
+		return x.FailsIfUnresponsive
+	}
+	return false
 }
 
 // ExportRequest has a store write the first rows of some spans into one file of a backup.
@@ -574,12 +583,13 @@ var File_operations_proto protoreflect.FileDescriptor
 
 const file_operations_proto_rawDesc = "" +
 	"\n" +
-	"\x10operations.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\x97\x01\n" +
+	"\x10operations.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\xcb\x01\n" +
 	"\x0eBackupLocation\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\"\n" +
 	"\raccess_key_id\x18\x02 \x01(\tR\vaccessKeyId\x12*\n" +
 	"\x11secret_access_key\x18\x03 \x01(\tR\x0fsecretAccessKey\x12#\n" +
-	"\rsession_token\x18\x04 \x01(\tR\fsessionToken\"\x80\x01\n" +
+	"\rsession_token\x18\x04 \x01(\tR\fsessionToken\x122\n" +
+	"\x15fails_if_unresponsive\x18\x05 \x01(\bR\x13failsIfUnresponsive\"\x80\x01\n" +
 	"\rExportRequest\x122\n" +
 	"\blocation\x18\x01 \x01(\v2\x16.tessel.BackupLocationR\blocation\x12\x17\n" +
 	"\aread_ts\x18\x02 \x01(\x04R\x06readTs\x12\"\n" +

@@ -29,6 +29,7 @@ func (m *BackupLocation) CloneVT() *BackupLocation {
 	r.AccessKeyId = m.AccessKeyId
 	r.SecretAccessKey = m.SecretAccessKey
 	r.SessionToken = m.SessionToken
+	r.FailsIfUnresponsive = m.FailsIfUnresponsive
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -235,6 +236,16 @@ func (m *BackupLocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailsIfUnresponsive {
+		i--
+		if m.FailsIfUnresponsive {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.SessionToken) > 0 {
 		i -= len(m.SessionToken)
@@ -737,6 +748,9 @@ func (m *BackupLocation) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FailsIfUnresponsive {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1074,6 +1088,26 @@ func (m *BackupLocation) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SessionToken = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailsIfUnresponsive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FailsIfUnresponsive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

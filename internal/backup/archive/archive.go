@@ -20,7 +20,7 @@ import (
 // storage holds the files of one backup. A missing file is an error that wraps fs.ErrNotExist.
 type storage interface {
 	// prepare creates the location if necessary.
-	prepare() error
+	prepare(ctx context.Context) error
 	// hasFile reports whether a file other than exceptName has a name that starts with prefix.
 	hasFile(ctx context.Context, prefix, exceptName string) (bool, error)
 	// write returns once the file is durable.
@@ -57,7 +57,7 @@ func Open(location *protocol.BackupLocation, fileSystem vfs.FS) (_ *Archive, err
 	case strings.HasPrefix(url, bucketScheme):
 		archive.storage, err = openBucket(location)
 	case filepath.IsAbs(url):
-		archive.storage = directory{fs: fileSystem, path: filepath.Clean(url)}
+		archive.storage = responsiveDirectory{directory{fs: fileSystem, path: filepath.Clean(url)}, location.FailsIfUnresponsive}
 	default:
 		err = newLocationError("it is neither an absolute path nor an s3:// URL")
 	}
@@ -103,7 +103,7 @@ func (a *Archive) Close() {
 
 // Create prepares the location of a new backup, and fails unless it is empty.
 func (a *Archive) Create(ctx context.Context) error {
-	if err := a.storage.prepare(); err != nil {
+	if err := a.storage.prepare(ctx); err != nil {
 		return convertError(ctx, "create", "the location", err)
 	}
 	return a.checkUnused(ctx, "", "")
@@ -127,6 +127,11 @@ func (a *Archive) WriteCatalog(ctx context.Context, content []byte) (File, error
 		return file, err
 	}
 	return file, a.checkUnused(ctx, prefix, file.Name)
+}
+
+// WriteStatistics stores a data file for Manifest.Statistics.
+func (a *Archive) WriteStatistics(ctx context.Context, rows ChangeList) (File, error) {
+	return a.writeFile(ctx, "statistics-", rows)
 }
 
 func computeChecksum(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }

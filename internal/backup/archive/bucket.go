@@ -99,7 +99,7 @@ func chooseRegion(endpoint url.URL, region string) (string, error) {
 	return cmp.Or(region, hostRegion, defaultRegion), nil
 }
 
-func (*bucket) prepare() error { return nil }
+func (*bucket) prepare(context.Context) error { return nil }
 
 // repeatRequest calls send until it succeeds, or fails for another reason than an incomplete body.
 func repeatRequest(ctx context.Context, send func(context.Context) (isIncomplete bool, err error)) error {

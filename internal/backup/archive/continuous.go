@@ -19,6 +19,7 @@ import (
 // The names in a continuous backup, which the package's documentation explains.
 const (
 	headName      = "head.json"
+	probeName     = "probe"
 	ownerPrefix   = "owner-"
 	fullDirectory = "full/"
 	logDirectory  = "log/"
@@ -40,9 +41,13 @@ type Piece struct {
 	Interval
 	// StartsLog is set in the first piece after each start of the backup. No piece is missing before it.
 	StartsLog bool `json:"starts_log,omitempty"`
-	// Catalog has the changes of the definitions, roles, counters and statistics.
-	Catalog ChangeList   `json:"catalog,omitempty"`
-	Files   []ChangeFile `json:"files,omitempty"`
+	// LastFullTS is 0, or that of a full backup since that start which was complete before the piece.
+	LastFullTS protocol.Timestamp `json:"last_full_timestamp,omitempty"`
+	// Catalog has the changes of the definitions, roles, counters and statistics, except those in CatalogFiles and StatisticsFiles.
+	Catalog         ChangeList   `json:"catalog,omitempty"`
+	CatalogFiles    []ChangeFile `json:"catalog_files,omitempty"`
+	StatisticsFiles []ChangeFile `json:"statistics_files,omitempty"`
+	Files           []ChangeFile `json:"files,omitempty"`
 }
 
 // head tells a lost last piece from one that was never written.
@@ -50,6 +55,8 @@ type head struct {
 	ThroughTS protocol.Timestamp `json:"through_timestamp"`
 	// Time is the physical part of ThroughTS, for people.
 	Time time.Time `json:"time"`
+	// RecordedTS is 0, or an end of the log that the cluster had committed to its own record before.
+	RecordedTS protocol.Timestamp `json:"recorded_timestamp,omitempty"`
 }
 
 // FormatTime renders timestamp for messages.
@@ -104,6 +111,14 @@ func (a *Archive) Claim(ctx context.Context, ownerID string) error {
 	return a.checkUnused(ctx, ownerPrefix, ownerPrefix+ownerID)
 }
 
+// CheckWritable is CheckOwner, and also fails if the location refuses writes.
+func (a *Archive) CheckWritable(ctx context.Context, ownerID string) error {
+	if err := a.CheckOwner(ctx, ownerID); err != nil {
+		return err
+	}
+	return convertError(ctx, "write", probeName, a.storage.replace(ctx, probeName, nil))
+}
+
 // CheckOwner fails unless Claim has marked the location with ownerID.
 func (a *Archive) CheckOwner(ctx context.Context, ownerID string) error {
 	if isOwned, err := a.hasFile(ctx, ownerPrefix+ownerID); isOwned || err != nil {
@@ -112,25 +127,61 @@ func (a *Archive) CheckOwner(ctx context.Context, ownerID string) error {
 	return sqlerror.New(sqlerror.IOError, "%s%s is missing at the backup's location, which is not shared by all nodes, not mounted, or emptied", ownerPrefix, ownerID)
 }
 
-// WritePiece makes the piece a part of the backup. Its files must be durable.
-func (a *Archive) WritePiece(ctx context.Context, piece *Piece) error {
-	if err := a.writeEnvelope(ctx, piece.getName(), piece); err != nil {
+// WritePiece makes the piece a part of the backup. Its files must be durable. recordedTS is for ReadRecordedEnd.
+func (a *Archive) WritePiece(ctx context.Context, piece *Piece, recordedTS protocol.Timestamp) error {
+	version := formatVersion
+	if len(piece.CatalogFiles) > 0 {
+		version = pagedPieceVersion
+	}
+	if err := a.writeEnvelope(ctx, piece.getName(), version, piece); err != nil {
 		return err
 	}
-	return a.writeEnvelope(ctx, headName, head{ThroughTS: piece.ThroughTS, Time: piece.ThroughTS.Time().UTC()})
+	return a.writeEnvelope(ctx, headName, formatVersion, head{ThroughTS: piece.ThroughTS, Time: piece.ThroughTS.Time().UTC(), RecordedTS: recordedTS})
+}
+
+// ReadRecordedEnd returns the recordedTS of the last WritePiece, or 0 if the head is missing or damaged.
+func (a *Archive) ReadRecordedEnd(ctx context.Context) (protocol.Timestamp, error) {
+	var stored head
+	err := a.readEnvelope(ctx, headName, formatVersion, &stored)
+	if err != nil && sqlerror.From(err).Code == sqlerror.DataCorrupted {
+		return 0, nil
+	}
+	return stored.RecordedTS, err
 }
 
 // ReadPiece returns the piece of interval, if it is intact.
 func (a *Archive) ReadPiece(ctx context.Context, interval Interval) (*Piece, error) {
 	piece := &Piece{}
-	if err := a.readEnvelope(ctx, interval.getName(), piece); err != nil {
+	if err := a.readEnvelope(ctx, interval.getName(), pagedPieceVersion, piece); err != nil {
 		return nil, err
 	}
 	_, isValid := piece.Catalog.check(piece)
-	if !isValid || piece.Interval != interval || slices.ContainsFunc(piece.Files, func(file ChangeFile) bool { return !filepath.IsLocal(file.Name) }) {
+	files := slices.Concat(piece.CatalogFiles, piece.StatisticsFiles, piece.Files)
+	if !isValid || piece.Interval != interval || slices.ContainsFunc(files, func(file ChangeFile) bool { return !filepath.IsLocal(file.Name) }) {
 		return nil, NewDamageError("%s is not the piece that it is named after", interval.getName())
 	}
 	return piece, nil
+}
+
+// ReadCatalogChanges calls visit with each change of the catalog in the piece of interval, one file at a time. It returns the piece without them.
+func (a *Archive) ReadCatalogChanges(ctx context.Context, interval Interval, visit func(Change) error) (*Piece, error) {
+	piece, err := a.ReadPiece(ctx, interval)
+	if err != nil {
+		return nil, err
+	}
+	changes, files := piece.Catalog, slices.Concat(piece.CatalogFiles, piece.StatisticsFiles)
+	for piece.Catalog = nil; ; files = files[1:] {
+		for change := range changes.All() {
+			if err := visit(change); err != nil {
+				return nil, err
+			}
+		}
+		if len(files) == 0 {
+			return piece, nil
+		} else if changes, err = a.ReadChanges(ctx, piece, files[0]); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // hasFile reports whether the file called name exists.
@@ -194,7 +245,7 @@ func (a *Archive) ReadEnd(ctx context.Context) (protocol.Timestamp, error) {
 		return 0, cmp.Or(err, NewDamageError("%s is missing, and so is the %s of a continuous backup", ManifestName, headName))
 	}
 	var stored head
-	if err := a.readEnvelope(ctx, headName, &stored); err != nil {
+	if err := a.readEnvelope(ctx, headName, formatVersion, &stored); err != nil {
 		return 0, err
 	}
 	// A gateway that was replaced may have written the head last.
@@ -215,7 +266,7 @@ func (a *Archive) findLastPieceEnd(ctx context.Context, maxTS protocol.Timestamp
 	return 0, err
 }
 
-// FindCoveredEnd returns endTS, the result of ReadEnd, unless the log has resumed and has no full backup since. It then returns the end of the log before that.
+// FindCoveredEnd returns endTS, the result of ReadEnd, unless the log has resumed and no full backup has been complete since. It then returns the end of the log before that.
 func (a *Archive) FindCoveredEnd(ctx context.Context, endTS protocol.Timestamp) (protocol.Timestamp, error) {
 	for {
 		chain, isComplete, err := a.followLog(ctx, endTS)
@@ -224,6 +275,11 @@ func (a *Archive) FindCoveredEnd(ctx context.Context, endTS protocol.Timestamp) 
 		}
 		if first, err := a.ReadPiece(ctx, chain.Intervals[0]); err != nil || !first.StartsLog {
 			return endTS, err
+		}
+		if last, err := a.ReadPiece(ctx, chain.Intervals[len(chain.Intervals)-1]); err != nil {
+			return endTS, err
+		} else if last.LastFullTS != 0 {
+			return endTS, NewDamageError("%s%s/%s is missing", fullDirectory, formatTimestamp(last.LastFullTS), ManifestName)
 		}
 		previousEndTS, err := a.findLastPieceEnd(ctx, chain.FullTS)
 		if err != nil || previousEndTS == 0 {

@@ -35,7 +35,7 @@ func TestChainsFollowExactTimestampsAcrossForksAndHours(t *testing.T) {
 	require.Equal(t, sqlerror.ObjectInUse, sqlerror.GetCode(log.Claim(ctx, "second")))
 	// A replaced gateway writes the piece from 10 to 36, and the head, last.
 	for _, interval := range append(newIntervals(0, 10, 20, 30, 40, 50), newIntervals(10, 36)...) {
-		require.NoError(t, log.WritePiece(ctx, &Piece{Interval: interval}))
+		require.NoError(t, log.WritePiece(ctx, &Piece{Interval: interval}, 0))
 	}
 	for _, second := range []int{10, 30, 40} {
 		full := openArchive(GetFullLocation(location, getTimestamp(second)))

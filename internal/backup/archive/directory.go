@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"context"
 	"crypto/rand"
 	"errors"
 	"io"
@@ -13,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// directory is a storage that all nodes reach under the same path.
+// directory has files that all nodes reach under the same path. Its methods are those of a storage, but cannot be canceled.
 type directory struct {
 	fs   vfs.FS
 	path string
@@ -33,16 +32,16 @@ func (d directory) prepare() error {
 	return d.syncDirectory(parent.path)
 }
 
-func (d directory) hasFile(_ context.Context, prefix, exceptName string) (bool, error) {
+func (d directory) hasFile(prefix, exceptName string) (bool, error) {
 	names, err := d.fs.List(d.path)
 	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) && name != exceptName }), err
 }
 
-func (d directory) write(_ context.Context, name string, content []byte) error {
+func (d directory) write(name string, content []byte) error {
 	return d.createFile(name, name, content)
 }
 
-func (d directory) replace(_ context.Context, name string, content []byte) error {
+func (d directory) replace(name string, content []byte) error {
 	return d.createFile(name+"."+strings.ToLower(rand.Text())+".tmp", name, content)
 }
 
@@ -77,12 +76,12 @@ func (d directory) createFile(initialName, name string, content []byte) error {
 	return d.syncDirectory(parent.path)
 }
 
-func (d directory) list(_ context.Context, directoryName, prefix string) ([]string, error) {
+func (d directory) list(directoryName, prefix string) ([]string, error) {
 	names, err := d.fs.List(d.fs.PathJoin(d.path, directoryName))
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) }), ignoreMissingFile(err)
 }
 
-func (d directory) remove(_ context.Context, name string) error {
+func (d directory) remove(name string) error {
 	return ignoreMissingFile(d.fs.Remove(d.fs.PathJoin(d.path, name)))
 }
 
@@ -101,7 +100,7 @@ func (d directory) syncDirectory(path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-func (d directory) read(_ context.Context, name string) ([]byte, error) {
+func (d directory) read(name string) ([]byte, error) {
 	file, err := d.fs.Open(d.fs.PathJoin(d.path, name))
 	if err != nil {
 		return nil, err
@@ -110,12 +109,10 @@ func (d directory) read(_ context.Context, name string) ([]byte, error) {
 	return content, errors.Join(err, file.Close())
 }
 
-func (d directory) getSize(_ context.Context, name string) (int64, error) {
+func (d directory) getSize(name string) (int64, error) {
 	info, err := d.fs.Stat(d.fs.PathJoin(d.path, name))
 	if err != nil {
 		return 0, err
 	}
 	return info.Size(), nil
 }
-
-func (directory) close() {}

@@ -17,6 +17,8 @@ const (
 	ManifestName = "manifest.json"
 	// formatVersion covers the manifest, the data files, and the encoding of the keys and rows in them.
 	formatVersion = 4
+	// pagedPieceVersion is that of a piece with CatalogFiles, which a reader of formatVersion would skip.
+	pagedPieceVersion = 5
 )
 
 // Manifest describes a complete backup.
@@ -25,6 +27,8 @@ type Manifest struct {
 	// Time is the physical part of Timestamp, for people.
 	Time    time.Time `json:"time"`
 	Catalog File      `json:"catalog"`
+	// Statistics has files with a ChangeList each. Without them, the catalog may have the statistics.
+	Statistics []File `json:"statistics,omitempty"`
 	// IncompleteTableIDs has the relations whose copy a subscription had not completed.
 	IncompleteTableIDs []keys.TableID `json:"incomplete_table_ids,omitempty"`
 	// Spans is set in the full backups of a continuous one, which also have the rows that the catalog does not refer to yet.
@@ -128,36 +132,40 @@ func (m *Manifest) ListSplitKeys(intervalBytes int64) (splitKeys []keys.Key) {
 
 // WriteManifest completes the backup.
 func (a *Archive) WriteManifest(ctx context.Context, manifest *Manifest) error {
-	return a.writeEnvelope(ctx, ManifestName, manifest)
+	return a.writeEnvelope(ctx, ManifestName, formatVersion, manifest)
 }
 
 // ReadManifest returns the manifest, if it is intact and of this format.
 func (a *Archive) ReadManifest(ctx context.Context) (*Manifest, error) {
 	manifest := &Manifest{}
-	if err := a.readEnvelope(ctx, ManifestName, manifest); err != nil {
+	if err := a.readEnvelope(ctx, ManifestName, formatVersion, manifest); err != nil {
 		return nil, err
 	}
-	for _, part := range append(manifest.ListStoredParts(), Part{File: manifest.Catalog}) {
-		if !filepath.IsLocal(part.File.Name) {
-			return nil, NewDamageError("%s lists the file %q, which is outside the backup", ManifestName, part.File.Name)
+	files := append([]File{manifest.Catalog}, manifest.Statistics...)
+	for _, part := range manifest.ListStoredParts() {
+		files = append(files, part.File)
+	}
+	for _, file := range files {
+		if !filepath.IsLocal(file.Name) {
+			return nil, NewDamageError("%s lists the file %q, which is outside the backup", ManifestName, file.Name)
 		}
 	}
 	return manifest, nil
 }
 
-func (a *Archive) writeEnvelope(ctx context.Context, name string, value any) error {
+func (a *Archive) writeEnvelope(ctx context.Context, name string, version int, value any) error {
 	content, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	encoded, err := json.Marshal(envelope{FormatVersion: formatVersion, SHA256: computeChecksum(content), Content: content})
+	encoded, err := json.Marshal(envelope{FormatVersion: version, SHA256: computeChecksum(content), Content: content})
 	if err != nil {
 		return err
 	}
 	return convertError(ctx, "write", name, a.storage.replace(ctx, name, encoded))
 }
 
-func (a *Archive) readEnvelope(ctx context.Context, name string, target any) error {
+func (a *Archive) readEnvelope(ctx context.Context, name string, maxVersion int, target any) error {
 	encoded, err := a.storage.read(ctx, name)
 	if err != nil {
 		return convertError(ctx, "read", name, err)
@@ -169,9 +177,9 @@ func (a *Archive) readEnvelope(ctx context.Context, name string, target any) err
 	if stored.FormatVersion < 1 {
 		return NewDamageError("%s has no format version", name)
 	}
-	if stored.FormatVersion > formatVersion {
+	if stored.FormatVersion > maxVersion {
 		return sqlerror.New(sqlerror.FeatureNotSupported,
-			"the backup has format version %d, and this binary reads versions up to %d", stored.FormatVersion, formatVersion).
+			"the backup has format version %d, and this binary reads versions up to %d", stored.FormatVersion, maxVersion).
 			WithHint("A newer release wrote it, or the version in %s is damaged.", name)
 	}
 	if computeChecksum(stored.Content) != stored.SHA256 || json.Unmarshal(stored.Content, target) != nil {

@@ -95,3 +95,40 @@ func TestResumedBackupWithoutFullBackupEndsAtEarlierCoverage(t *testing.T) {
 		require.Equal(t, coveredSums, c.Run("SELECT sum(balance) FROM restored.accounts"))
 	})
 }
+
+func TestResumedBackupThatHasLostItsManifestIsDamaged(t *testing.T) {
+	harness.RunWithVolume(t, func(t *testing.T, volume *harness.BackupVolume) {
+		c := volume.StartCluster(t, 1).First
+		for range 2 {
+			c.Run(formatCall("start_continuous_backup"))
+			c.Run("CALL tessel.stop_continuous_backup()")
+		}
+		require.NoError(t, volume.Remove(selectPaths(listFiles(t, volume, harness.BackupPath), "manifest")[1]))
+		c.RequireError(harness.CheckBackup, sqlerror.DataCorrupted)
+		c.RequireError(harness.RestoreBackup, sqlerror.DataCorrupted)
+	})
+}
+
+func TestOldCopyOfTheClusterDoesNotExtendTheLog(t *testing.T) {
+	harness.RunWithVolume(t, func(t *testing.T, volume *harness.BackupVolume) {
+		f := harness.StartFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 1, BackupVolume: volume})
+		f.First.Run(harness.AccountsSchema)
+		f.First.Run(formatCall("start_continuous_backup"))
+		oldDisks := map[string]*vfs.MemFS{"meta-1": f.CopyDisk("meta-1"), "store-1": f.CopyDisk("store-1")}
+		f.First.Run("DELETE FROM accounts WHERE id = 1")
+		time.Sleep(timeouts.BackupLagLimit)
+		for _, name := range []string{"gateway-1", "gateway-2", "store-1", "meta-1"} {
+			f.Crash(name)
+		}
+		for _, name := range []string{"meta-1", "store-1"} {
+			f.ReplaceDisk(name, oldDisks[name])
+			f.Restart(name)
+		}
+		f.Restart("gateway-1")
+		time.Sleep(2 * timeouts.BackupLagLimit)
+		c := harness.Client{Conn: f.Connect("gateway-1"), T: t}
+		c.RequireResult("SELECT state, error LIKE '%old copy%', (SELECT count(*) FROM accounts) FROM tessel.continuous_backup", "failed|t|3")
+		c.Run(formatCall("restore_backup", "into_schema => 'restored'"))
+		c.RequireResult("SELECT count(*) FROM restored.accounts", "2")
+	})
+}

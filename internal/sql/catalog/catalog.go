@@ -86,7 +86,7 @@ func New(meta *metaclient.Client, router *routing.Router, transactions *txn.Clie
 		dropSignal: syncutil.NewSignal(), preloadSignal: syncutil.NewSignal(), copySignal: syncutil.NewSignal(),
 	}
 	c.Estimator = &Estimator{services: shared, getNewestSnapshot: c.getNewestSnapshot, estimates: estimateCache{entries: map[keys.TableID]*estimateEntry{}}}
-	c.definitionMemory.account.Pool = memory
+	c.definitionMemory.account.Pool, c.Estimator.estimates.memory.Pool = memory, memory
 	c.versions.Store(&[]cachedVersion{})
 	c.lockSnapshot.Store(&LockSnapshot{})
 	return c

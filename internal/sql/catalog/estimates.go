@@ -8,7 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tessel/internal/admission"
 	"tessel/internal/keys"
+	"tessel/internal/protocol"
 	"tessel/internal/schema"
 	"tessel/internal/sql/statistics"
 )
@@ -52,6 +54,9 @@ type estimateCache struct {
 	entries map[keys.TableID]*estimateEntry
 	// generation increases when an estimate changes significantly.
 	generation atomic.Uint64
+	// memory has the sum of the entries' statisticsBytes. useCount orders their uses.
+	memory   admission.MemoryAccount
+	useCount uint64
 }
 
 // estimateEntry is guarded by estimateCache.mu.
@@ -63,8 +68,13 @@ type estimateEntry struct {
 	refreshTime time.Time
 	// stored is the zero value if the table has no statistics.
 	stored storedStatistics
-	// planned is the estimate at the last change of generation.
-	planned Estimate
+	// statisticsBytes is charged for stored.Table. It is 0 with isEvicted, when that has only the row count.
+	statisticsBytes int64
+	isEvicted       bool
+	lastUse         uint64
+	// plannedRowCount and plannedSampleTS describe the estimate at the last change of generation.
+	plannedRowCount float64
+	plannedSampleTS protocol.Timestamp
 }
 
 func (e *estimateEntry) getEstimate() Estimate {
@@ -88,9 +98,13 @@ func (c *estimateCache) update(id keys.TableID, change func(*estimateEntry)) {
 	}
 	change(entry)
 	current := entry.getEstimate()
-	lower, higher := min(current.RowCount, entry.planned.RowCount), max(current.RowCount, entry.planned.RowCount)
-	if higher > lower*significantRatio+significantRowCount || current.Statistics != entry.planned.Statistics {
-		entry.planned = current
+	var sampleTS protocol.Timestamp
+	if current.Statistics != nil {
+		sampleTS = entry.stored.SampleTS
+	}
+	lower, higher := min(current.RowCount, entry.plannedRowCount), max(current.RowCount, entry.plannedRowCount)
+	if higher > lower*significantRatio+significantRowCount || sampleTS != entry.plannedSampleTS {
+		entry.plannedRowCount, entry.plannedSampleTS = current.RowCount, sampleTS
 		c.generation.Add(1)
 	}
 }
@@ -100,7 +114,8 @@ func (c *estimateCache) getEntry(table *schema.Table) (entry estimateEntry, exis
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if existed = c.entries[table.ID] != nil; !existed {
-		c.entries[table.ID] = &estimateEntry{rowBytes: estimateRowBytes(table)}
+		c.useCount++
+		c.entries[table.ID] = &estimateEntry{rowBytes: estimateRowBytes(table), lastUse: c.useCount}
 	}
 	return *c.entries[table.ID], existed
 }
@@ -110,7 +125,12 @@ func (c *estimateCache) listTables(snapshot *Snapshot) (tables []*schema.Table) 
 	relations := snapshot.MapKeyPrefixes()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.entries, func(id keys.TableID, _ *estimateEntry) bool { return relations[id] == nil })
+	for id, entry := range c.entries {
+		if relations[id] == nil {
+			c.releaseStatistics(entry)
+			delete(c.entries, id)
+		}
+	}
 	for _, id := range slices.Sorted(maps.Keys(c.entries)) {
 		tables = append(tables, relations[id].Table)
 	}
@@ -120,8 +140,44 @@ func (c *estimateCache) listTables(snapshot *Snapshot) (tables []*schema.Table) 
 // GetStatisticsGeneration returns a number that changes when cached plans should be replaced.
 func (es *Estimator) GetStatisticsGeneration() uint64 { return es.estimates.generation.Load() }
 
-// GetEstimate returns what is known about table. From its first call, the estimate is kept current.
-func (es *Estimator) GetEstimate(ctx context.Context, table *schema.Table) Estimate {
+// GetEstimate returns what is known about table. From its first call, the estimate is kept current. heldBytes is the memory of
+// the statistics that the caller holds, to which it adds. Above the limit of the cache, the caller gets no further ones.
+func (es *Estimator) GetEstimate(ctx context.Context, table *schema.Table, heldBytes *int64) Estimate {
+	entry := es.loadEntry(ctx, table)
+	estimate := entry.getEstimate()
+	if estimate.Statistics == nil || *heldBytes > getStatisticsLimit(es.memory) {
+		return Estimate{RowCount: estimate.RowCount}
+	}
+	es.estimates.recordUse(table.ID)
+	if entry.isEvicted {
+		ctx, cancel := context.WithTimeout(ctx, firstEstimateTimeout)
+		defer cancel()
+		if estimate.Statistics = es.reloadStatistics(ctx, table.ID); estimate.Statistics == nil {
+			return estimate
+		}
+		entry.statisticsBytes = estimate.Statistics.MeasureMemory()
+	}
+	*heldBytes += entry.statisticsBytes
+	return estimate
+}
+
+// GetRowCount is GetEstimate without the statistics.
+func (es *Estimator) GetRowCount(ctx context.Context, table *schema.Table) float64 {
+	entry := es.loadEntry(ctx, table)
+	return entry.getEstimate().RowCount
+}
+
+func (c *estimateCache) recordUse(id keys.TableID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if entry := c.entries[id]; entry != nil {
+		c.useCount++
+		entry.lastUse = c.useCount
+	}
+}
+
+// loadEntry returns a copy of the entry of table, which it fills at the first call.
+func (es *Estimator) loadEntry(ctx context.Context, table *schema.Table) estimateEntry {
 	entry, existed := es.estimates.getEntry(table)
 	if !existed {
 		ctx, cancel := context.WithTimeout(ctx, firstEstimateTimeout)
@@ -132,7 +188,7 @@ func (es *Estimator) GetEstimate(ctx context.Context, table *schema.Table) Estim
 		}
 		entry, _ = es.estimates.getEntry(table)
 	}
-	return entry.getEstimate()
+	return entry
 }
 
 func estimateRowBytes(table *schema.Table) float64 {

@@ -15,8 +15,8 @@ type Image struct {
 	Roles     []*Role
 	// Counters has all counters, such as those of the sequences and of the hidden keys. Each exceeds the values in the rows of that timestamp.
 	Counters map[keys.TableID]uint64
-	// Statistics has an entry for each analyzed table, by its key prefix.
-	Statistics map[keys.TableID]storedStatistics
+	// Statistics is empty, except in the backups of releases up to 0.5.1, which also need it to be not nil. It has a storedStatistics by each table's key prefix.
+	Statistics map[keys.TableID]encodedCBOR
 	// Timeline is that of the catalog.
 	Timeline uint64 `cbor:",omitempty"`
 
@@ -31,19 +31,12 @@ func (c *Catalog) ReadImage(ctx context.Context, reader *txn.Transaction) (*Imag
 	if err != nil {
 		return nil, err
 	}
-	image := &Image{Roles: snapshot.ListRoles(), Counters: map[keys.TableID]uint64{}, Statistics: map[keys.TableID]storedStatistics{}, Timeline: c.getTimeline()}
+	image := &Image{Roles: snapshot.ListRoles(), Counters: map[keys.TableID]uint64{}, Statistics: map[keys.TableID]encodedCBOR{}, Timeline: c.getTimeline()}
 	for _, relation := range snapshot.ListObjects() {
 		if relation.IsTemporary() || relation == publicSchema {
 			continue
 		}
-		if image.Relations = append(image.Relations, image.convertRelation(relation)); relation.Table != nil {
-			var stored storedStatistics
-			if err := readValue(ctx, reader, newSystemKey(statisticsTableID, relation.Table.ID), &stored); err != nil {
-				return nil, err
-			} else if stored.Table != nil {
-				image.Statistics[relation.Table.ID] = stored
-			}
-		}
+		image.Relations = append(image.Relations, image.convertRelation(relation))
 	}
 	// A sequence that commits later may have used its counter already.
 	rows, err := reader.Scan(ctx, keys.TableSpan(countersTableID))
@@ -80,7 +73,7 @@ func (i *Image) RemovePendingIndexes() {
 // Encode returns the stored form of the image.
 func (i *Image) Encode() ([]byte, error) { return encodeValue(i) }
 
-// DecodeImage is the inverse of Encode.
+// DecodeImage is the inverse of Encode. The result may refer to encoded.
 func DecodeImage(encoded []byte) (*Image, error) {
 	image := &Image{}
 	if err := decodeValue(encoded, image); err != nil {

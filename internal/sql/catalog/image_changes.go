@@ -14,7 +14,7 @@ import (
 func ListImageSpans() []keys.Span {
 	return []keys.Span{
 		keys.PointSpan(getIncompleteCopiesKey()),
-		keys.TableSpan(relationsTableID), keys.TableSpan(countersTableID), keys.TableSpan(statisticsTableID), keys.TableSpan(rolesTableID),
+		keys.TableSpan(relationsTableID), keys.TableSpan(countersTableID), keys.TableSpan(rolesTableID),
 	}
 }
 
@@ -64,19 +64,12 @@ func (i *Image) ApplyChanges(values map[string][]byte) (err error) {
 			err = cmp.Or(err, i.applyRelation(relations, id, value))
 		case countersTableID:
 			err = cmp.Or(err, applyValue(i.Counters, id, value))
-		case statisticsTableID:
-			err = cmp.Or(err, applyValue(i.Statistics, id, value))
 		case rolesTableID:
 			err = cmp.Or(err, applyValue(roles, id, value))
 		}
 	}
 	i.Relations = slices.SortedFunc(maps.Values(relations), func(a, b Relation) int { return cmp.Compare(a.ID, b.ID) })
 	i.Roles = slices.SortedFunc(maps.Values(roles), func(a, b *Role) int { return cmp.Compare(a.ID, b.ID) })
-	storageIDs := i.listStorageIDs()
-	maps.DeleteFunc(i.Statistics, func(id keys.TableID, stored storedStatistics) bool {
-		_, isFound := slices.BinarySearch(storageIDs, id)
-		return !isFound || stored.Table == nil
-	})
 	return err
 }
 

@@ -189,13 +189,6 @@ func (r *Restoration) Publish(ctx context.Context, incompleteIDs []keys.TableID,
 		if omissions, err = r.removeDueRetentions(editor); err != nil {
 			return err
 		}
-		for oldID, stored := range r.image.Statistics {
-			// The timestamps of another cluster are not ordered with this one's.
-			stored.SampleTS = editor.transaction.ReadTS()
-			if err := writeStatistics(editor.transaction, r.newIDs[oldID], stored); err != nil {
-				return err
-			}
-		}
 		// PutRole drops memberships in roles that do not exist yet, which the second pass adds.
 		for _, role := range slices.Repeat(r.image.Roles, 2) {
 			if err := r.putRole(editor, *role); err != nil {

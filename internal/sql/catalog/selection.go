@@ -69,7 +69,7 @@ func (c *Catalog) SelectTables(ctx context.Context, image *Image, selection Sele
 	}
 	s := &tableSelector{
 		Selection: selection, live: live, backedUp: newSnapshot(0), tableIDs: map[keys.TableID]bool{}, resolved: map[keys.TableID]*Relation{}, reportOmission: reportOmission,
-		result: &Image{Counters: image.Counters, Statistics: map[keys.TableID]storedStatistics{}, partial: matchNames(image, live)},
+		result: &Image{Counters: image.Counters, Statistics: image.Statistics, partial: matchNames(image, live)},
 	}
 	for i := range image.Relations {
 		s.backedUp.add(&image.Relations[i])
@@ -80,9 +80,6 @@ func (c *Catalog) SelectTables(ctx context.Context, image *Image, selection Sele
 	for _, relation := range s.backedUp.ListRelations() {
 		if s.tableIDs[relation.ID] {
 			s.addTable(*relation)
-			if stored, isAnalyzed := image.Statistics[relation.Table.ID]; isAnalyzed {
-				s.result.Statistics[relation.Table.ID] = stored
-			}
 		} else if relation.Sequence != nil && s.tableIDs[relation.Sequence.OwnerID] {
 			s.resolveObject(relation)
 		}

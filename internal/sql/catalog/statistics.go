@@ -75,16 +75,38 @@ func (es *Estimator) Analyze(ctx context.Context, table *schema.Table) error {
 		return err
 	}
 	stored := storedStatistics{SampleTS: reader.ReadTS(), SizeBytes: entry.sizeBytes, Table: sample.Summarize(table)}
-	err = es.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error { return writeStatistics(transaction, table.ID, stored) })
+	err = es.transactions.RunTransaction(ctx, func(transaction *txn.Transaction) error {
+		return writeStatistics(transaction, table.ID, stored.SampleTS, stored)
+	})
 	if err == nil {
-		es.estimates.update(table.ID, func(entry *estimateEntry) { entry.stored = stored })
+		es.storeInCache(table.ID, stored)
 	}
 	return err
 }
 
-func writeStatistics(transaction *txn.Transaction, id keys.TableID, stored storedStatistics) error {
+func (es *Estimator) storeInCache(id keys.TableID, stored storedStatistics) {
+	es.estimates.update(id, func(entry *estimateEntry) { es.estimates.setStatistics(entry, stored) })
+}
+
+// reloadStatistics returns the stored statistics of a table after their eviction, or nil after a failure.
+func (es *Estimator) reloadStatistics(ctx context.Context, id keys.TableID) *statistics.Table {
+	var stored storedStatistics
+	reader, err := es.transactions.Begin(ctx)
+	if err == nil {
+		defer reader.Close()
+		err = readValue(ctx, reader, newSystemKey(statisticsTableID, id), &stored)
+	}
+	if err != nil {
+		stored = storedStatistics{} // The background refresh then loads them, and replaces the plans.
+	}
+	es.storeInCache(id, stored)
+	return stored.Table
+}
+
+// writeStatistics takes a value that is encoded like a storedStatistics with sampleTS.
+func writeStatistics(transaction *txn.Transaction, id keys.TableID, sampleTS protocol.Timestamp, stored any) error {
 	return errors.Join(writeValue(transaction, newSystemKey(statisticsTableID, id), stored),
-		writeValue(transaction, newSystemKey(statisticsHeadersTableID, id), statisticsHeader{SampleTS: stored.SampleTS}))
+		writeValue(transaction, newSystemKey(statisticsHeadersTableID, id), statisticsHeader{SampleTS: sampleTS}))
 }
 
 // maintainStatistics keeps the statistics of the planned tables current until ctx ends.
@@ -129,7 +151,7 @@ func (es *Estimator) loadStatistics(ctx context.Context, tables ...*schema.Table
 			if err := readValue(ctx, reader, newSystemKey(statisticsTableID, table.ID), &entry.stored); err != nil {
 				return nil, err
 			}
-			es.estimates.update(table.ID, func(cached *estimateEntry) { cached.stored = entry.stored })
+			es.storeInCache(table.ID, entry.stored)
 		}
 		if entry.isOutdated(reader.ReadTS()) {
 			outdatedTables = append(outdatedTables, table)

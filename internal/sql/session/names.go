@@ -68,6 +68,8 @@ type nameResolver struct {
 	lookups []nameLookup
 	// memory has what planning takes beyond the estimate of the statement's text.
 	memory admission.MemoryAccount
+	// statisticsBytes is the memory of the statistics of the relations so far.
+	statisticsBytes int64
 }
 
 // Report implements types.Monitor.
@@ -141,7 +143,7 @@ func (r *nameResolver) LookupRelation(schemaName, name string) (*planner.Relatio
 			relation.Table, relation.Partitions = partitioned.Table, partitioned.Set
 		}
 		relation.NewIndexIDs = r.getSnapshot().ListNewUniqueIndexes(stored)
-		estimate := r.engine.config.Catalog.Estimator.GetEstimate(r.ctx, stored.Table)
+		estimate := r.engine.config.Catalog.Estimator.GetEstimate(r.ctx, stored.Table, &r.statisticsBytes)
 		relation.RowCount, relation.Statistics = estimate.RowCount, estimate.Statistics
 	case stored.View != nil:
 		relation.ViewQuery = stored.View.Query

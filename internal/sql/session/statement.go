@@ -128,6 +128,7 @@ func newCachedPlan(planned *planner.Statement, snapshot *catalog.Snapshot, isSou
 		if !dependency.IsStored || dependency.IsInSource != isSource {
 			continue
 		}
+		dependency.Statistics = nil // Only planning needs them, and a cached plan would keep evicted ones in memory.
 		cached.relations = append(cached.relations, snapshot.Lookup(dependency.Schema, dependency.Name))
 		if dependency.Table != nil {
 			cached.tableIDs = append(cached.tableIDs, snapshot.LookupTable(dependency.Table).ID)

@@ -39,6 +39,22 @@ type CommonValue struct {
 	Fraction float64
 }
 
+// MeasureMemory returns the bytes that t takes.
+func (t *Table) MeasureMemory() int64 {
+	const tableBytes, columnBytes, fractionBytes = 256, 128, 8
+	sizeBytes := tableBytes
+	for _, column := range t.Columns {
+		sizeBytes += columnBytes
+		for _, common := range column.CommonValues {
+			sizeBytes += common.Value.MemorySize() + fractionBytes
+		}
+		for _, bound := range column.Bounds {
+			sizeBytes += bound.MemorySize()
+		}
+	}
+	return int64(sizeBytes)
+}
+
 // Abbreviate returns value in the form that statistics hold. A long string keeps a prefix,
 // which approximates its order, and a checksum, which keeps it distinct.
 func Abbreviate(valueType types.Type, value types.Datum) types.Datum {

@@ -98,7 +98,7 @@ func defineCatalogTables() []*Table {
 		define("pg_views", `schemaname name, viewname name, viewowner name, definition text`, listViews),
 		define("pg_stat_user_tables", `relid oid, schemaname name, relname name, n_live_tup int8`,
 			listForClasses(listTables, func(state State, table class) []row {
-				rowCount := state.Cluster().Catalog.Estimator.GetEstimate(state.Context(), table.table).RowCount
+				rowCount := state.Cluster().Catalog.Estimator.GetRowCount(state.Context(), table.table)
 				return []row{{"relid": table.oid, "schemaname": table.schemaName, "relname": table.name, "n_live_tup": int64(rowCount)}}
 			})),
 	}

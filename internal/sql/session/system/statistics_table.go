@@ -13,7 +13,7 @@ func defineStatisticsTable() *Table {
 			if !state.IsSuperuser() {
 				return nil
 			}
-			sampled := state.Cluster().Catalog.Estimator.GetEstimate(state.Context(), table.table).Statistics
+			sampled := state.Cluster().Catalog.Estimator.GetEstimate(state.Context(), table.table, new(int64)).Statistics
 			for _, column := range table.table.Columns {
 				if sampled != nil && sampled.Columns[column.ID] != nil && !column.IsHidden {
 					rows = append(rows, describeStatistics(state, table, column, sampled.Columns[column.ID]))
