@@ -18,7 +18,7 @@ import (
 // time. It may have failed, which meta notices seconds later, or be too busy to lead.
 var depositionBackoff = timeutil.Backoff{Min: 2 * time.Second, Max: 4 * time.Minute}
 
-// concentrateLeaders sets isFollowerOnly. A store that is down keeps its position until another has taken that, so a failure
+// concentrateLeaders sets isFollowerOnly. A store that is silent keeps its position until another has taken that, so a failure
 // moves only its own leaders: to the partner that has won most of them.
 func (s *Scheduler) concentrateLeaders() {
 	members := map[CopysetID][]*store{}
@@ -48,7 +48,7 @@ func (s *Scheduler) concentrateLeaders() {
 			if assigned := s.leaders.stores[leader.Copyset]; slices.Contains(triple, assigned) {
 				leader = assigned
 			}
-			if !leader.isMember() {
+			if !leader.isMember() || leader.State == StoreSuspect {
 				leader = slices.MaxFunc(removeStore(triple, leader), func(a, b *store) int { return cmp.Compare(a.loads[leaderLoad].total, b.loads[leaderLoad].total) })
 			}
 			setSoleLeader(triple, leader)
@@ -80,6 +80,13 @@ func (s *store) acceptsLeaders() bool {
 	return !s.isSlow && !s.machine.isUnreachable && !s.IsCatchingUp && !s.heartbeatTime.Before(s.deposition.end)
 }
 
+// defersTriple reports whether the store, which leads few of its regions, lacks the time to take the others from source.
+// After its return it catches up and builds segments, which its busy share shows only after some seconds.
+func (s *store) defersTriple(source *store, now time.Time) bool {
+	return 4*s.countRegions(leaderLoad, allTables) < source.countRegions(leaderLoad, allTables) && s.machine.busyShare > 0 &&
+		(s.machine.getPeakBusyShare() >= maxAssignedBusyShare || now.Sub(s.returnTime) < settlingTime)
+}
+
 // gatherLeaders transfers the leaders of the stores that are only to follow. Those with the fewest come first, because the
 // packets of a store end only with its last leader.
 func (s *Scheduler) gatherLeaders(now time.Time) {
@@ -92,7 +99,7 @@ func (s *Scheduler) gatherLeaders(now time.Time) {
 			if !source.isFollowerOnly || source.loads[leaderLoad].total == 0 {
 				continue
 			}
-			if leader := members.findSoleLeader(); leader != nil && leader.acceptsLeaders() {
+			if leader := members.findSoleLeader(); leader != nil && leader.acceptsLeaders() && !leader.defersTriple(source, now) {
 				sources = append(sources, source)
 			}
 		}
@@ -106,11 +113,14 @@ func (s *Scheduler) gatherLeaders(now time.Time) {
 }
 
 func (s *Scheduler) transferLeadersOf(source *store, now time.Time) {
-	// A transfer needs no replica on a store that is down, unless that is about to be rebuilt.
-	isUnavailable := func(member *store) bool { return !member.isLive() && (member.State != StoreDown || s.isLost(member)) }
+	// A transfer needs no replica on a store that is silent, unless that is about to be rebuilt.
+	isUnavailable := func(member *store) bool { return member.isLeaving() || s.isLost(member) }
 	purpose, kind, remainingCount := PurposeBalanceLeader, leaderLoad, sampleCount
-	if source.machine.isSaturated && now.Before(source.machine.relief.end) {
-		purpose, kind = PurposeHandOver, replicaLoad // maxTransferCount would keep the machine saturated for ten seconds.
+	// Two leaders in a triple double the packets of both. One transfer at a time would keep a machine saturated for a minute.
+	if slices.ContainsFunc(source.copyset.stores, func(member *store) bool {
+		return member.machine.isSaturated && (member == source || !member.isFollowerOnly)
+	}) {
+		purpose, kind = PurposeHandOver, replicaLoad
 	}
 	for region := range source.iterateRegions(leaderLoad, allTables) {
 		if remainingCount--; remainingCount < 0 || !s.mayBalance(kind) {

@@ -80,6 +80,9 @@ func (m *machine) getUtilization(addedLoad int) int { return (m.load + addedLoad
 // RecordHeartbeat takes the share of the time in which the store's machine is not idle. It ignores other nodes.
 func (s *Scheduler) RecordHeartbeat(id protocol.NodeID, busyShare float64, now time.Time) {
 	if store := s.stores[id]; store != nil {
+		if !store.heartbeatTime.IsZero() && now.Sub(store.heartbeatTime) >= settlingTime {
+			store.returnTime = now
+		}
 		store.heartbeatTime, store.machine.isSaturated = now, s.usesTriples && busyShare >= saturatedBusyShare
 		store.machine.recordBusyShare(busyShare, now)
 	}

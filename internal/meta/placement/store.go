@@ -82,6 +82,8 @@ type store struct {
 	// deposition starts when the store loses a leadership without an operator. heartbeatTime is that of its last heartbeat.
 	deposition    exclusion
 	heartbeatTime time.Time
+	// returnTime is that of the last heartbeat that has followed a silence of settlingTime.
+	returnTime time.Time
 	// loadReportTime is when the last report of a hot region arrived.
 	loadReportTime time.Time
 	activity       activitySample

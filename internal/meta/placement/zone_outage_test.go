@@ -19,14 +19,19 @@ func newOutageModel(t *testing.T) *model {
 	return m
 }
 
-// loseStores has the other replicas elect leaders in turn, and then marks the stores as down.
-func (m *model) loseStores(lost []*store) {
+// electSuccessors has the other replicas of the regions that lost leads win in turn.
+func (m *model) electSuccessors(lost []*store) {
 	for id, region := range m.regions {
 		if slices.Contains(lost, region.leader) {
 			survivors := removeStore(region.stores, region.leader)
 			m.putRegion(id, region.Region.Span, listStoreIDs(region.stores), survivors[int(id)%len(survivors)].ID, region.SizeBytes)
 		}
 	}
+}
+
+// loseStores calls electSuccessors, and then marks the stores as down.
+func (m *model) loseStores(lost []*store) {
+	m.electSuccessors(lost)
 	require.Empty(m.t, m.Schedule(m.now), "the stores still count as live")
 	for _, state := range []StoreState{StoreSuspect, StoreDown} {
 		for _, member := range lost {
@@ -117,7 +122,7 @@ func TestLostMachineIsRebuiltAtOnceAndItsPartnersKeepOneLeaderInEachTriple(t *te
 	require.Len(t, m.listLeadingStores(), outageMachineCount)
 }
 
-func TestLeadersReturnSlowlyToASaturatedMachineThatKeepsLosingThem(t *testing.T) {
+func TestLeadersReturnLaterToAStoreThatKeepsLosingThem(t *testing.T) {
 	m := newOutageModel(t)
 	leader := m.regions[1].leader
 	var delays []time.Duration
@@ -134,13 +139,15 @@ func TestLeadersReturnSlowlyToASaturatedMachineThatKeepsLosingThem(t *testing.T)
 		var operators []*Operator
 		for len(operators) == 0 {
 			m.now = m.now.Add(time.Second)
-			m.RecordHeartbeat(leader.ID, 0.9, m.now)
+			m.RecordHeartbeat(leader.ID, 0.6, m.now)
 			operators = m.Schedule(m.now)
 		}
 		delays = append(delays, m.now.Sub(lossTime))
 		for ; len(operators) > 0; operators = m.Schedule(m.now) {
-			require.Len(t, operators, 1)
-			m.execute(operators[0])
+			require.LessOrEqual(t, len(operators), maxTransferCount)
+			for _, operator := range operators {
+				m.execute(operator)
+			}
 		}
 		require.Equal(t, len(lostIDs), leader.countRegions(leaderLoad, allTables))
 	}
@@ -249,4 +256,48 @@ func TestRegionsThatLackAReplicaAreRepairedBeforeADecommissionGoesOn(t *testing.
 	m.runForOneMinute(getBusyShare)
 	require.Zero(t, countReplicas([]*store{lost}))
 	require.NotZero(t, countReplicas(leaving))
+}
+
+// runPass executes the operators of one pass, a second after the last.
+func (m *model) runPass(getBusyShare func(*store) float64) {
+	m.now = m.now.Add(time.Second)
+	m.recordBusyShares(getBusyShare)
+	for _, operator := range m.Schedule(m.now) {
+		m.execute(operator)
+	}
+}
+
+func TestSaturatedPartnersOfASilentZoneGatherTheirLeadersAtOnce(t *testing.T) {
+	m := newOutageModel(t)
+	zone := m.listZone()
+	m.electSuccessors(zone)
+	require.Greater(t, len(m.listLeadingStores()), outageMachineCount)
+	for _, member := range zone {
+		m.setState(member.ID, StoreSuspect)
+	}
+	m.runPass(func(*store) float64 { return 0.95 })
+	require.Len(t, m.listLeadingStores(), outageMachineCount)
+}
+
+func TestReturnedZoneGetsItsLeadersOnlyWithIdleTime(t *testing.T) {
+	m := newOutageModel(t)
+	zone, expectedLeaders := m.listZone(), m.listLeadingStores()
+	m.runPass(func(*store) float64 { return 0.4 })
+	m.loseStores(zone)
+	for _, member := range zone {
+		m.returnStore(member)
+	}
+	for _, zoneBusyShare := range slices.Concat([]float64{0.3, 0.5}, slices.Repeat([]float64{1}, 20)) {
+		m.runPass(func(member *store) float64 {
+			if slices.Contains(zone, member) {
+				return zoneBusyShare
+			}
+			return 0.5
+		})
+		require.Zero(t, sumLoads(zone, leaderLoad, allTables))
+	}
+	for range 40 {
+		m.runPass(func(*store) float64 { return 0.4 })
+	}
+	require.ElementsMatch(t, expectedLeaders, m.listLeadingStores())
 }
