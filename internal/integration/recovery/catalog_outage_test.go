@@ -108,3 +108,21 @@ func TestCopiedCatalogHidesTheIncompleteTablesOfASubscription(t *testing.T) {
 		client.RequireError(harness.ReadBalance, sqlerror.ObjectNotInPrerequisiteState)
 	})
 }
+
+func TestTablesAnswerIfTheCatalogLosesItsMajorityAfterATableLock(t *testing.T) {
+	for _, sql := range []string{"BEGIN; ALTER TABLE notes ADD memo text", "BEGIN; ALTER TABLE notes ADD memo text; ROLLBACK"} {
+		t.Run(sql, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := harness.StartFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 4})
+				f.First.Run(harness.AccountsSchema + "; CREATE TABLE notes (id int PRIMARY KEY)")
+				crashMajority := f.SelectMajority(harness.CatalogKey, harness.AccountsKey)
+				f.First.Run(sql)
+				time.Sleep(50 * time.Millisecond)
+				crashMajority()
+				f.Second.Run("UPDATE accounts SET balance = balance + 1 WHERE id = 1")
+				f.Second.RequireResult(harness.ReadBalance, "101")
+			})
+		})
+	}
+}

@@ -30,6 +30,7 @@ func (c *Catalog) RaiseWatermark(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer c.preloadSignal.Notify()
 	return c.meta.RaiseCatalogWatermark(ctx, now)
 }
 

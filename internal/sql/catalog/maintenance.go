@@ -44,7 +44,7 @@ func (c *Catalog) Run(ctx context.Context) {
 }
 
 // preloadSnapshots keeps the cache of an idle gateway current, so that its next statement needs no region of the catalog.
-// After a change of this gateway it runs at once, so that the others can copy the result.
+// After a change or a table lock of this gateway it runs at once, so that the others can copy the result.
 func (c *Catalog) preloadSnapshots(ctx context.Context) {
 	for {
 		select {
