@@ -51,12 +51,29 @@ Each ran once, with a random schedule and the bounds unchanged. The aim of 2,000
 
 At `d73f366f`, the 2,781 faults of a node had a median of about 0.6 s and a p99 of 1.04 s. Three took over 1.2 s, two of them in partial partitions of a store.
 
+## A second search
+
+An overlay recorded each call and each function with a context that took 25 ms, and kept them for waits above about 80% of the bound. The machine had no time for 2,000 seeds.
+
+| Faults | Code | Seeds | Above the bound | Longest wait after the fault of a node |
+| --- | --- | --- | --- | --- |
+| Unchanged | 0.5.1 | 80 | 0 | 1.10 s |
+| Partial partitions, empty disks of the meta leader and zones | 0.5.1 | 67 | 0 | 1.33 s |
+| A store is cut off from both gateways | Before [K1292](bugs/K1292.md) | 34 | 1 | 1.75 s |
+| Unchanged | With K1292 and [K1293](bugs/K1293.md) | 106 | 0 | 1.19 s |
+| One-way partitions, repeated short isolations, resets | The same | 62 | 0 | 1.38 s |
+
+The 2.14 s of seed 100167 did not recur: over 70 empty disks of the meta leader took at most 1.03 s.
+
+In a one-way partition, a gateway twice gave up a store only after 1.2 s. In the trace that was followed, the response to an earlier call arrived 0.6 s into the fault, and restarted the count of its ping.
+Ignoring such responses was rejected, because they are also all that a saturated store sends.
+
 ## What remains
 
 The detection takes 0.5 to 0.7 s. Most other traces above 1.2 s show several network delays of 100 to 290 ms in a row, in the attempts of a writer of a contended row.
 
 A store that is cut off from both gateways adds a second detection. In a trace of 1.45 s, a gateway found the broken link after 0.65 s and used a relay. The relayed request then took 0.76 s,
-until about when a store's pings of the gateways failed. Seed 130356 has the same kind of partition. A store that pinged its owner and its standby all the time would probably overlap the two.
+until about when a store's pings of the gateways failed. Seed 130356 has the same kind of partition. Later traces show the two overlapping: the store needs 0.85 s from its first call to meta, which an idle one makes with its next heartbeat.
 
 | Not built | Why |
 | --- | --- |
