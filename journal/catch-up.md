@@ -22,6 +22,8 @@ A fixed window would be too large for 79 peers on one core, and too small for a 
 A follower that is connected but slow gets each append when it is proposed, so no window applies. Only its own node knows the sum over all leaders. It drops appends above a limit, which moves those regions to the windows.
 Removing only the entries from such an append was rejected on paper: the follower would acknowledge its old index, and the leader would repeat them at once.
 
+The first version dropped every large append above the limit, also those that the quorum needed: 153 on one store, for 48 rows of 8 MB. A repetition that is still uncommitted is now accepted up to three times the limit.
+
 ## Results
 
 Three stores of 650 MiB on a machine with a load average above 130. One missed 360 to 450 MB in 200 regions. Each figure is one run.
@@ -35,3 +37,11 @@ Three stores of 650 MiB on a machine with a load average above 130. One missed 3
 | p99 of the payments, ms | 129 | 689 |
 
 The latencies are within the noise of that machine, where the slowest payment before the return took 0.1 to 0.3 s.
+
+On 90 one-core machines at 20,000 transfers/s, in one run each, a survivor sent about 2.5 MB/s after the return instead of 12. Commits still fell to 10,000 to 15,000 a second for 25 s, as they had at times without the zone.
+The returning machines were saturated for 12 s. Reading the logs and the snapshots took the survivors about 1.5 s of CPU time each, in equal parts.
+
+## Not built
+
+- **Pauses between the smallest windows.** Six of them saturate a machine with three stores. But the jitter of a disk alone would then slow a catch-up to about 128 KB/s, and no quiet machine was at hand to tune that.
+- **Snapshots that follow the delay.** They keep their fixed rate. Most are one chunk, whose answer includes the installation, so the fastest one is no measure for the others.

@@ -12,6 +12,8 @@ const (
 	defaultMaxAppendBacklogSize = 32 << 20
 	// minDroppedAppendSize, in bytes, exempts the appends of small commits from a backlog that other regions have caused.
 	minDroppedAppendSize = 16 << 10
+	// neededAppendFactor multiplies the limit for an append that a commit waits for. Each repetition costs as much as the first.
+	neededAppendFactor = 3
 )
 
 // sumEntrySizes returns the size in bytes of the data of entries, or any size above maxSize.
@@ -22,12 +24,23 @@ func sumEntrySizes(entries []*raftpb.Entry, maxSize int) (size int) {
 	return size
 }
 
-// admitAppend reports whether the replica may receive entries of size bytes.
-func (r *Replica) admitAppend(size int) bool {
+// admitAppend reports whether the replica may receive message, whose entries have size bytes.
+func (r *Replica) admitAppend(message *raftpb.Message, size int) bool {
 	h := r.host
-	if size == 0 || h.appendBacklogSize.Load() < h.config.MaxAppendBacklogSize || size < minDroppedAppendSize && r.unappliedSize.Load() < maxBacklogSize {
+	if size == 0 {
 		return true
 	}
+	backlogSize := h.appendBacklogSize.Load()
+	if backlogSize < h.config.MaxAppendBacklogSize || size < minDroppedAppendSize && r.unappliedSize.Load() < maxBacklogSize {
+		return true
+	}
+	// A repeated append that is still uncommitted shows that the quorum needs this replica.
+	lastIndex := message.GetIndex() + uint64(len(message.Entries))
+	isNeeded := message.GetIndex() < r.droppedIndex.Load() && message.GetCommit() <= message.GetIndex()
+	if isNeeded && backlogSize < neededAppendFactor*h.config.MaxAppendBacklogSize {
+		return true
+	}
+	r.droppedIndex.Store(lastIndex)
 	h.metrics.appendsDropped.Inc()
 	return false
 }

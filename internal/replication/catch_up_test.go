@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/protocol"
@@ -110,6 +111,18 @@ func TestSlowFollowerBoundsItsBacklog(t *testing.T) {
 		require.Less(c.t, time.Since(startTime), tickInterval, "duration of the commits")
 		// The last entry of each region may be waiting for its commit.
 		require.Less(c.t, c.measureSlowFollower(), int64(backlogBudget+2*laggingRegionCount*laggingEntrySize), "peak size of the unapplied entries")
+	})
+}
+
+func TestAppendThatACommitNeedsIsDroppedOnlyOnce(t *testing.T) {
+	runWithSlowFollower(t, backlogBudget, func(c *testCluster) {
+		c.crash(1)
+		follower := c.getHost(slowNodeIndex)
+		follower.appendBacklogSize.Add(backlogBudget)
+		c.writeLargeEntries(1)
+		follower.appendBacklogSize.Add(-backlogBudget)
+		require.Equal(c.t, laggingRegionCount, c.sumMetric(func(m *metrics) prometheus.Counter { return m.appendsDropped }))
+		c.start(1)
 	})
 }
 

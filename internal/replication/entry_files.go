@@ -22,7 +22,7 @@ func (h *Host) writeEntryFile(file raftlog.File) {
 
 // deliverEnvelope passes an envelope from a peer to the inbox. It returns false if the replica is stopped.
 func (r *Replica) deliverEnvelope(e envelope) bool {
-	if e.entrySize = sumEntrySizes(e.message.Entries, math.MaxInt); !r.admitAppend(e.entrySize) {
+	if e.entrySize = sumEntrySizes(e.message.Entries, math.MaxInt); !r.admitAppend(e.message, e.entrySize) {
 		return true
 	}
 	isOpen, isFirstHeld := r.inbox.pushOrHoldEnvelope(e, slices.ContainsFunc(e.message.Entries, raftlog.HasFile))

@@ -113,6 +113,8 @@ type Replica struct {
 	isQuarantined   atomic.Bool
 	// unappliedSize is the replica's part of Host.appendBacklogSize, apart from its inbox and its log writes. Writing it needs mutex.
 	unappliedSize atomic.Int64
+	// droppedIndex ends the last append that the backlog has excluded.
+	droppedIndex atomic.Uint64
 	// areRowsSaved needs the ownership.
 	areRowsSaved bool
 }
