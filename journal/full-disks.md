@@ -25,3 +25,5 @@ This was once rejected on paper, because a failed sync cannot be repeated, and a
 the replicas of a region fill up together: after their exit, each needs space to start, and something that starts it. A store that waits keeps serving until its log needs a new block, and continues by itself.
 
 Compactions and snapshots fail instead, since the removal of their files is what frees the space. Pebble starts a failed compaction again at once, so the next one waits 5 s.
+
+The first version stalled within 5 s on a disk with 0 bytes: the periodic flush of a full disk started a new log, which found no block. That flush now needs space for one.

@@ -48,7 +48,7 @@ func (n *node) startDiskMonitor(ctx context.Context, engine *storage.Engine, con
 // flushFullDisk waits for each flush. Those that wait for space would otherwise queue memtables until the engine stops all writes.
 func flushFullDisk(ctx context.Context, engine *storage.Engine, conditions *membership.Conditions) error {
 	for timeutil.Sleep(ctx, fullDiskFlushInterval) {
-		if !conditions.IsDiskFull.Load() {
+		if !conditions.IsDiskFull.Load() || !engine.HasSpaceForNewLog() {
 			continue
 		}
 		flushed, err := engine.AsyncFlush()

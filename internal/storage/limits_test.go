@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/knownbug"
@@ -31,4 +32,15 @@ func TestCompactionOfLargeValuesStaysWithinMemory(t *testing.T) {
 	var usage syscall.Rusage
 	require.NoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	require.Less(t, int(usage.Maxrss)<<10, cacheBytes+reserveBytes, "peak resident size in bytes")
+}
+
+func TestWriteToFailingDiskReturnsError(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K294", "panic: .*input/output error") {
+		return
+	}
+	fault := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(errorfs.Op) error { return syscall.EIO })}
+	engine, err := Open(Config{FS: errorfs.Wrap(vfs.NewMem(), fault), Directory: "store", Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	fault.On()
+	require.ErrorIs(t, engine.Set([]byte{MinStateMachinePrefix}, nil, pebble.Sync), syscall.EIO)
 }

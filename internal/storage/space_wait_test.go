@@ -92,3 +92,18 @@ func TestWaitForDiskSpaceContinuesWritesAndEnds(t *testing.T) {
 		require.Equal(t, time.Minute, measureFailedCreation(walCategory))
 	})
 }
+
+func TestSpaceForNewLogNeedsItsPreallocation(t *testing.T) {
+	fault := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFilePreallocate {
+			return syscall.ENOSPC
+		}
+		return nil
+	})}
+	engine, err := openTestEngine(errorfs.Wrap(vfs.NewMem(), fault))
+	require.NoError(t, err)
+	require.True(t, engine.HasSpaceForNewLog())
+	fault.On()
+	require.False(t, engine.HasSpaceForNewLog())
+	require.NoError(t, engine.Close())
+}

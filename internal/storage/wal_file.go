@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -96,4 +97,15 @@ func (f *walFile) SyncData() error {
 	}
 	f.syncedOffset = f.writeOffset
 	return f.File.SyncData()
+}
+
+// HasSpaceForNewLog reports whether the log that a flush starts can preallocate its blocks. Without a flush, the current log keeps its own.
+func (e *Engine) HasSpaceForNewLog() bool {
+	fs := e.Options.FS
+	path := fs.PathJoin(e.Directory, ingestionDirectory, "space-probe")
+	file, err := fs.Create(path, DiscardableCategory)
+	if err == nil {
+		err = errors.Join(file.Preallocate(0, 2*maxFullDiskPreallocationSize), file.Close(), fs.Remove(path))
+	}
+	return !isOutOfSpace(err)
 }
