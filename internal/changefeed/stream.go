@@ -21,6 +21,7 @@ import (
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
 	"tessel/internal/syncutil"
+	"tessel/internal/timeutil"
 	"tessel/internal/txn"
 )
 
@@ -63,9 +64,9 @@ type Stream struct {
 	Config
 	options StartReplication
 	lease   *slot.Lease
-	// sentTS is the timestamp through which Output has all commits. feedbackTime is in Unix nanoseconds.
+	// sentTS is the timestamp through which Output has all commits.
 	sentTS       atomic.Uint64
-	feedbackTime atomic.Int64
+	feedbackTime timeutil.AtomicTime
 }
 
 // Open acquires the slot of options.
@@ -88,7 +89,7 @@ func Open(ctx context.Context, config Config, options StartReplication) (*Stream
 		return nil, err
 	}
 	s.sentTS.Store(uint64(max(s.lease.GetConfirmedTS(), slot.FromLSN(options.LSN))))
-	s.feedbackTime.Store(time.Now().UnixNano())
+	s.feedbackTime.Store(time.Now())
 	return s, nil
 }
 
@@ -98,7 +99,7 @@ func (s *Stream) Close(ctx context.Context) { _ = s.Slots.Release(ctx, s.lease) 
 // HandleFeedback takes the payload of a client's CopyData message. It may be called during Run.
 func (s *Stream) HandleFeedback(payload []byte) error {
 	const hotStandbyFeedbackID = 'h'
-	s.feedbackTime.Store(time.Now().UnixNano())
+	s.feedbackTime.Store(time.Now())
 	switch {
 	case len(payload) == statusUpdateBytes && payload[0] == pglogrepl.StandbyStatusUpdateByteID:
 		flushed := pglogrepl.LSN(binary.BigEndian.Uint64(payload[9:]))
@@ -169,7 +170,7 @@ func (s *sender) sendWindows(ctx context.Context, windows <-chan *window) (err e
 }
 
 func (s *Stream) needsReply() bool {
-	return time.Since(time.Unix(0, s.feedbackTime.Load())) >= replyInterval
+	return time.Since(s.feedbackTime.Load()) >= replyInterval
 }
 
 func (s *sender) sendKeepalive() error {

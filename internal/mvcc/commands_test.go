@@ -79,6 +79,29 @@ func TestExtendedPrimaryLockSurvivesRestartAndPreventsRollback(t *testing.T) {
 	require.Equal(t, mvcc.StatusRolledBack, s.commit(transaction, 600).Status)
 }
 
+func TestExtensionsOfALargeLockDoNotRewriteItsRows(t *testing.T) {
+	const rowBytes, lastExpiryTS = 256 << 10, 700
+	s, transaction := openSplitStore(t), newTransaction(10, "a")
+	s.lockEach(transaction, mvcc.Mutation{Key: keys.Key("a"), Value: make([]byte, rowBytes)})
+	startBytes := s.db.Metrics().WAL.BytesIn
+	for expiryTS := uint64(500); expiryTS <= lastExpiryTS; expiryTS += 100 {
+		s.apply(keys.Key("a"), &protocol.Command{Operation: &protocol.Command_ExtendLock{
+			ExtendLock: &protocol.ExtendLock{Transaction: transaction.Ref(), ExpiryTs: expiryTS},
+		}})
+		require.NoError(t, s.db.Flush())
+		s.restart()
+		require.Equal(t, mvcc.StatusPending, s.apply(keys.Key("a"), newRollback(transaction, timestamp(expiryTS)-1)).Status)
+	}
+	require.Less(t, s.db.Metrics().WAL.BytesIn-startBytes, uint64(rowBytes))
+	require.NoError(t, s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	s.restart()
+	lockBytes, _ := s.engine.MeasureLocks(rowBytes)
+	require.Greater(t, lockBytes, int64(rowBytes))
+	require.Equal(t, mvcc.StatusRolledBack, s.apply(keys.Key("a"), newRollback(transaction, lastExpiryTS)).Status)
+	s.restart()
+	require.Zero(t, s.countLocks())
+}
+
 func TestRollbackRecordRefusesLatePrimaryPrewrite(t *testing.T) {
 	s, transaction := openSplitStore(t), newTransaction(10, "a")
 	s.write(5, s.newPut("a", 0))

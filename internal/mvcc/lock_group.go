@@ -11,6 +11,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/timeutil"
 )
 
 // Transaction identifies the holder of a lock.
@@ -51,9 +52,10 @@ type lockGroup struct {
 	// at once, but it isHidden from readers until the batch is committed. The region's mutex guards isHidden.
 	generation int32
 	isHidden   bool
-	// resolutionTime is when the leader has last claimed a resolution of the group, in Unix nanoseconds, or 0.
+	// resolutionTime is when the leader has last claimed a resolution of the group.
+	resolutionTime timeutil.AtomicTime
 	// claimedRevision is that of its outcome.
-	resolutionTime, claimedRevision atomic.Int64
+	claimedRevision atomic.Int64
 	// hasRecord is false while the group is stored inline. Only the region's machine uses it.
 	hasRecord bool
 }
@@ -123,4 +125,18 @@ func (g *lockGroup) writeRecord(batch *pebble.Batch) error {
 		return err
 	}
 	return operation.Finish()
+}
+
+// writeExpiry stores a new expiryTS. For a large record it has Pebble append that field, whose last value counts,
+// because a transaction extends its locks the more often, the further the store's flushes are behind.
+func (g *lockGroup) writeExpiry(batch *pebble.Batch) error {
+	const maxRewrittenBytes = 64 << 10
+	if !g.hasRecord || len(g.mutations.encoded) <= maxRewrittenBytes {
+		return g.writeRecord(batch)
+	}
+	suffix, err := (&protocol.Prewrite{ExpiryTs: g.expiryTS.Load()}).MarshalVT()
+	if err != nil {
+		return err
+	}
+	return batch.Merge(g.appendStorageKey(nil), suffix, nil)
 }

@@ -104,7 +104,7 @@ func (m *machine) applyExtendLock(extension *protocol.ExtendLock) (Result, error
 		return Result{}, nil
 	}
 	primary.expiryTS.Store(extension.GetExpiryTs())
-	return Result{}, primary.writeRecord(m.batch.Batch)
+	return Result{}, primary.writeExpiry(m.batch.Batch)
 }
 
 // applyResolve resolves the groups that lock one of resolve.Keys, or all groups if it is empty.

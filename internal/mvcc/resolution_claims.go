@@ -55,13 +55,13 @@ func (e *Engine) ClaimResolutions(regionID protocol.RegionID, claimedAfter time.
 	}
 	claimHolder := func(startTS protocol.Timestamp, groups []*lockGroup) {
 		newest, claimedRevision := groups[len(groups)-1], int64(0)
-		if newest.resolutionTime.Load() > claimedAfter.UnixNano() {
+		if newest.resolutionTime.Load().After(claimedAfter) {
 			if claimedRevision = newest.claimedRevision.Load(); claimedRevision == math.MaxInt64 {
 				return
 			}
 		}
 		if outcome := source.Find(startTS); outcome.GetRevision() > claimedRevision {
-			newest.resolutionTime.Store(time.Now().UnixNano())
+			newest.resolutionTime.Store(time.Now())
 			newest.claimedRevision.Store(outcome.GetRevision())
 			if slices.ContainsFunc(groups, func(group *lockGroup) bool { return outcome.releasesLock(group.getFullRun()) }) {
 				resolutions = append(resolutions, outcome.NewResolution(startTS))

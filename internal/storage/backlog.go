@@ -3,7 +3,6 @@ package storage
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -40,8 +39,8 @@ func (e *Engine) getSublevelLimit(limit BacklogLimit) int {
 
 // backlog caches how far the engine is behind, because Pebble's metrics are expensive.
 type backlog struct {
-	// eventTime is when Pebble has last reported a change of its memtables or files, in Unix nanoseconds.
-	eventTime atomic.Int64
+	// eventTime is when Pebble has last reported a change of its memtables or files.
+	eventTime timeutil.AtomicTime
 
 	mutex                        sync.Mutex
 	sampleTime                   time.Time
@@ -50,7 +49,7 @@ type backlog struct {
 
 // listenTo makes listener report the events that change the backlog.
 func (b *backlog) listenTo(listener *pebble.EventListener) {
-	recordEvent := func() { b.eventTime.Store(time.Now().UnixNano()) }
+	recordEvent := func() { b.eventTime.Store(time.Now()) }
 	listener.WALCreated = func(pebble.WALCreateInfo) { recordEvent() }
 	listener.FlushEnd = func(pebble.FlushInfo) { recordEvent() }
 	listener.CompactionEnd = func(pebble.CompactionInfo) { recordEvent() }
@@ -70,7 +69,7 @@ func (e *Engine) isBehind(limit BacklogLimit) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	// A new log precedes its memtable, so one sample after an event would not do.
-	if time.Since(b.sampleTime) >= backlogSampleInterval && b.sampleTime.Before(time.Unix(0, b.eventTime.Load()).Add(maxBacklogWait)) {
+	if time.Since(b.sampleTime) >= backlogSampleInterval && b.sampleTime.Before(b.eventTime.Load().Add(maxBacklogWait)) {
 		metrics := e.Metrics()
 		b.sampleTime = time.Now()
 		b.memTableCount, b.sublevelCount = int(metrics.MemTable.Size/e.Options.MemTableSize), int(metrics.Levels[0].Sublevels)

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"tessel/internal/timeutil"
 )
 
 // Pebble cannot go on after a failed write of its log or its manifest. A write that found no space has had no other effect,
@@ -32,12 +34,11 @@ func isOutOfSpace(err error) bool {
 // spaceWaitingFS repeats the operations that fail for lack of space, from the end of Open until Config.StopWaiting is closed.
 type spaceWaitingFS struct {
 	vfs.FS
-	logger      *slog.Logger
-	stopWaiting <-chan struct{}
-	isOpen      atomic.Bool
-	logLimiter  rate.Sometimes
-	// compactionRetryTime is in Unix nanoseconds.
-	compactionRetryTime atomic.Int64
+	logger              *slog.Logger
+	stopWaiting         <-chan struct{}
+	isOpen              atomic.Bool
+	logLimiter          rate.Sometimes
+	compactionRetryTime timeutil.AtomicTime
 }
 
 func newSpaceWaitingFS(config Config) *spaceWaitingFS {
@@ -74,7 +75,7 @@ func (fs *spaceWaitingFS) Create(path string, category vfs.DiskWriteCategory) (v
 	case DiscardableCategory:
 		return fs.FS.Create(path, category)
 	case compactionCategory:
-		if delay := time.Until(time.Unix(0, fs.compactionRetryTime.Load())); delay > 0 {
+		if delay := time.Until(fs.compactionRetryTime.Load()); delay > 0 {
 			fs.sleep(delay)
 		}
 		file, err := fs.FS.Create(path, category)
@@ -111,7 +112,7 @@ func (fs *spaceWaitingFS) Rename(oldPath, path string) error {
 // delayCompactions returns err.
 func (fs *spaceWaitingFS) delayCompactions(err error) error {
 	if isOutOfSpace(err) {
-		fs.compactionRetryTime.Store(time.Now().Add(compactionRetryDelay).UnixNano())
+		fs.compactionRetryTime.Store(time.Now().Add(compactionRetryDelay))
 	}
 	return err
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"tessel/internal/mvcc"
@@ -10,6 +9,7 @@ import (
 	"tessel/internal/replication"
 	"tessel/internal/syncutil"
 	"tessel/internal/timeouts"
+	"tessel/internal/timeutil"
 	"tessel/internal/txn/command"
 )
 
@@ -28,8 +28,8 @@ type resolver struct {
 	delays chan time.Duration
 	// isUrgent ends that time.
 	isUrgent syncutil.Signal
-	// failureTime is when a resolution has last failed, in Unix nanoseconds. Earlier claims are void.
-	failureTime atomic.Int64
+	// failureTime is when a resolution has last failed. Earlier claims are void.
+	failureTime timeutil.AtomicTime
 }
 
 func newResolver(store *Store) *resolver {
@@ -80,7 +80,10 @@ func (r *resolver) proposeResolutions(isBackground bool) {
 // claimResolutions returns the command for the region's locks with known outcomes, unless it is in the log already.
 // The caller proposes it and calls acceptResult.
 func (r *resolver) claimResolutions(region *protocol.RegionDescriptor) (proposal replication.Proposal, isFound bool) {
-	claimedAfter := time.Unix(0, max(time.Now().Add(-claimTimeout).UnixNano(), r.failureTime.Load()))
+	claimedAfter := time.Now().Add(-claimTimeout)
+	if failureTime := r.failureTime.Load(); failureTime.After(claimedAfter) {
+		claimedAfter = failureTime
+	}
 	resolutions := r.store.rows.ClaimResolutions(region.ID(), claimedAfter, r.store.outcomes)
 	if len(resolutions) == 0 {
 		return proposal, false
@@ -91,7 +94,7 @@ func (r *resolver) claimResolutions(region *protocol.RegionDescriptor) (proposal
 
 func (r *resolver) acceptResult(result replication.Result) {
 	if applied, _ := result.Value.(mvcc.Result); applied.Status == mvcc.StatusIncomplete || isStaleEpoch(result.Err) {
-		r.failureTime.Store(time.Now().UnixNano())
+		r.failureTime.Store(time.Now())
 		r.isUrgent.Notify()
 	}
 }

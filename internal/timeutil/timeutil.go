@@ -1,4 +1,4 @@
-// Package timeutil provides waits that end with their context, and exponential backoff.
+// Package timeutil provides waits that end with their context, exponential backoff, and times for concurrent use.
 package timeutil
 
 import (
