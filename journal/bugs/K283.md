@@ -20,8 +20,11 @@ Status: partly fixed
   | 8 inserts of 6 rows | 1 | 502 to 559 | 477 to 525 |
   | 48 inserts by 8 clients | 1 | 796 to 918 | 633 to 729 |
 
-- **What remains:** The third cause, and the second for concurrent clients. The wait lasts at most 1 s, and follows only the leader's backlog. Also, each extension of a lock rewrites the record with its rows: that was 96 of 472 MB in one heap profile. A separate record for the expiry would change the stored format and the snapshots.
+- **Later fixes:** A follower [bounds its backlog](../catch-up.md), every prewrite needs credits, and the extension of a large lock appends its expiry as a merge operand instead of rewriting the rows.
+  They were not measured apart. With a gateway of 2 GiB, 48 rows from 16 clients took 0.5.1 to 1,097 MiB and 90 s, with 20 errors. They now take 609 MiB and 19 s, with none. With 8 clients, the highest store of five runs had 524, 539, 554, 590 and 663 MiB.
+- **What remains:** The third cause. In the profile of one peak, Pebble's writers of sstables held 151 MB, batches 88, locks 45 and Raft entries 52. The wait lasts at most 1 s, and follows only the leader's backlog.
+  Such a row passes Pebble three times: in the journal, as a lock and as a version. Only storing it once, in a file as for [imports](../entry-files.md), would change that, and it needs a new format.
 - **By the limit:** 48 such rows from 8 clients took stores of 512 MiB to 545, 591 and 572 MiB, and stores of 960 MiB to 945, 957 and 913 MiB (one run each, shortly before 0.4.0, without a control group). About 43 MiB of that are pages of the executable.
-- **Failed attempts:** Pebble's experimental value separation, from 1 MiB, lowered the peak to 480 MiB, and the restore from 37 s to 13 s (one run). It was not kept: in the source of v2.1.7, an iterator does not report a damaged block of a blob file to the event listener. The store would then fail each query instead of leaving it to the other replicas, also after a rollback to 0.2.0. Queueing first rows with the chunks of large transactions left a restore of four rows at a time at 692 to 808 MiB. A first lock cannot be extended while it queues, so that was not kept either.
+- **Failed attempts:** A wait of up to 7 s for such a row gave 558, 558 and 585 MiB, which is within the noise. Pebble's experimental value separation, from 1 MiB, lowered the peak to 480 MiB, and the restore from 37 s to 13 s (one run). It was not kept: in the source of v2.1.7, an iterator does not report a damaged block of a blob file to the event listener. The store would then fail each query instead of leaving it to the other replicas, also after a rollback to 0.2.0. Queueing first rows with the chunks of large transactions left a restore of four rows at a time at 692 to 808 MiB. A first lock cannot be extended while it queues, so that was not kept either.
 - **Cost:** The 100 inserts took 75 and 89 s instead of 36 and 63 s. The restore took 53 and 74 s instead of 80 and 110 s, but for such rows it no longer gains from more stores.
-- **Tests:** `TestWritersWaitBeforePebbleStalls` in `internal/storage` and `TestLargestRowsBoundConcurrentWrites` in `internal/backup`. `TestCompactionOfLargeValuesStaysWithinMemory` in `internal/storage` is an allowed failure.
+- **Tests:** `TestWritersWaitBeforePebbleStalls` in `internal/storage` and `TestLargestRowsBoundConcurrentWrites` in `internal/backup`. `TestExtensionsOfALargeLockDoNotRewriteItsRows` in `internal/mvcc`. `TestCompactionOfLargeValuesStaysWithinMemory` in `internal/storage`, and the large rows of `TestStoresStayWithinTheirMemoryLimit` in `cmd/tessel`, are allowed failures.
