@@ -1147,8 +1147,10 @@ type GatewayAnswer struct {
 	LockClaims    []*LockClaim       `protobuf:"bytes,12,rep,name=lock_claims,json=lockClaims,proto3" json:"lock_claims,omitempty"`
 	RowLocks      *RowLockReportPage `protobuf:"bytes,21,opt,name=row_locks,json=rowLocks,proto3" json:"row_locks,omitempty"`
 	SessionLocks  []*SessionLocks    `protobuf:"bytes,30,rep,name=session_locks,json=sessionLocks,proto3" json:"session_locks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Answers lists_waiting_sessions from release 0.5.2 on.
+	HasWaitingSessions bool `protobuf:"varint,31,opt,name=has_waiting_sessions,json=hasWaitingSessions,proto3" json:"has_waiting_sessions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GatewayAnswer) Reset() {
@@ -1256,6 +1258,13 @@ func (x *GatewayAnswer) GetSessionLocks() []*SessionLocks {
 		return x.SessionLocks
 	}
 	return nil
+}
+
+func (x *GatewayAnswer) GetHasWaitingSessions() bool {
+	if x != nil {
+		return x.HasWaitingSessions
+	}
+	return false
 }
 
 // LockClaim names the session of one of a gateway's lock owners.
@@ -1572,7 +1581,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\x04R\ttimeoutMs\x12,\n" +
 	"\x12blocking_table_ids\x18\x03 \x03(\rR\x10blockingTableIds\x12:\n" +
-	"\x19allows_concurrent_holders\x18\x04 \x01(\bR\x17allowsConcurrentHolders\"\xad\x04\n" +
+	"\x19allows_concurrent_holders\x18\x04 \x01(\bR\x17allowsConcurrentHolders\"\xdf\x04\n" +
 	"\rGatewayAnswer\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12!\n" +
 	"\fgateway_name\x18\x02 \x01(\tR\vgatewayName\x12\x1d\n" +
@@ -1588,7 +1597,8 @@ const file_monitoring_proto_rawDesc = "" +
 	"\vlock_claims\x18\f \x03(\v2\x11.tessel.LockClaimR\n" +
 	"lockClaims\x126\n" +
 	"\trow_locks\x18\x15 \x01(\v2\x19.tessel.RowLockReportPageR\browLocks\x129\n" +
-	"\rsession_locks\x18\x1e \x03(\v2\x14.tessel.SessionLocksR\fsessionLocksJ\x04\b\b\x10\tJ\x04\b\n" +
+	"\rsession_locks\x18\x1e \x03(\v2\x14.tessel.SessionLocksR\fsessionLocks\x120\n" +
+	"\x14has_waiting_sessions\x18\x1f \x01(\bR\x12hasWaitingSessionsJ\x04\b\b\x10\tJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"T\n" +
 	"\tLockClaim\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1d\n" +

@@ -382,6 +382,7 @@ func (m *GatewayAnswer) CloneVT() *GatewayAnswer {
 	r.SignalResult = m.SignalResult
 	r.DrainStatus = m.DrainStatus.CloneVT()
 	r.RowLocks = m.RowLocks.CloneVT()
+	r.HasWaitingSessions = m.HasWaitingSessions
 	if rhs := m.Sessions; rhs != nil {
 		tmpContainer := make([]*SessionInfo, len(rhs))
 		for k, v := range rhs {
@@ -1543,6 +1544,18 @@ func (m *GatewayAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasWaitingSessions {
+		i--
+		if m.HasWaitingSessions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if len(m.SessionLocks) > 0 {
 		for iNdEx := len(m.SessionLocks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.SessionLocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2293,6 +2306,9 @@ func (m *GatewayAnswer) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasWaitingSessions {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5405,6 +5421,26 @@ func (m *GatewayAnswer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasWaitingSessions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasWaitingSessions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -923,6 +923,7 @@ type RowLockBlockersRequest struct {
 	// With awaits_older_blocker: any blocker that the key has at the request's arrival ends that delay too.
 	AcceptsPresentBlocker bool `protobuf:"varint,4,opt,name=accepts_present_blocker,json=acceptsPresentBlocker,proto3" json:"accepts_present_blocker,omitempty"`
 	// If not empty, the waiter is the youngest in this cycle of process IDs, which starts with its own. The store ends its wait.
+	// Its own ID alone only takes a shared request out of the queue of an advisory lock.
 	DeadlockCycle []uint32 `protobuf:"varint,5,rep,packed,name=deadlock_cycle,json=deadlockCycle,proto3" json:"deadlock_cycle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

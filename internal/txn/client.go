@@ -39,6 +39,7 @@ type Client struct {
 	rowLocks           rowLockRegistry
 	sessionLocks       sessionLockRegistry
 	waitingSessionCall atomic.Pointer[waitingSessionCall]
+	hasOlderGateway    atomic.Bool
 	lockCalls          *callqueue.LockSender
 	readCalls          *callqueue.ReadSender
 	// ctx ends at Close.

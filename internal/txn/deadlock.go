@@ -63,7 +63,7 @@ func listProcessIDs(nodes []*protocol.RowLockBlocker) (ids []uint32) {
 // Only a new wait closes a cycle. So the first search passes all owners, and has the victim's store end its wait. The
 // later ones, which become rare, pass only older owners. They find what that has missed.
 func (c *Client) searchRowDeadlocks(ctx context.Context, waiter *protocol.RowLockBlocker, abort context.CancelCauseFunc) {
-	passesAll := true
+	passesAll, dequeuedIDs := true, map[uint64]bool{}
 	isPassed := func(owner *protocol.RowLockOwner) bool { return passesAll || owner.GetId() < waiter.Owner.Id }
 	listBlockers := func(current *protocol.RowLockBlocker) []*protocol.RowLockBlocker {
 		return c.findBlockers(ctx, current, &protocol.RowLockBlockersRequest{AwaitsOlderBlocker: current == waiter, AcceptsPresentBlocker: passesAll})
@@ -71,6 +71,9 @@ func (c *Client) searchRowDeadlocks(ctx context.Context, waiter *protocol.RowLoc
 	for start := time.Now(); timeutil.Sleep(ctx, timeouts.GetDeadlockCheckDelay(time.Since(start))); {
 		cycle := findCycle(waiter, (*protocol.RowLockOwner).GetId, isPassed, listBlockers)
 		if passesAll = passesAll && cycle != nil; cycle == nil {
+			continue
+		}
+		if c.endQueueWait(ctx, cycle, dequeuedIDs) {
 			continue
 		}
 		victim := slices.MaxFunc(cycle, func(a, b *protocol.RowLockBlocker) int { return cmp.Compare(a.Owner.GetId(), b.Owner.GetId()) })
@@ -81,6 +84,18 @@ func (c *Client) searchRowDeadlocks(ctx context.Context, waiter *protocol.RowLoc
 			c.findBlockers(ctx, victim, &protocol.RowLockBlockersRequest{DeadlockCycle: processIDs})
 		}
 	}
+}
+
+// endQueueWait asks that those of waiters that are not in dequeuedIDs leave the queues of advisory locks, adds them, and reports whether there were any.
+// Only a shared request does, because the lock may be free for that. Otherwise a later search finds the cycle again.
+func (c *Client) endQueueWait(ctx context.Context, waiters []*protocol.RowLockBlocker, dequeuedIDs map[uint64]bool) (isEnded bool) {
+	for _, waiter := range waiters {
+		if id := waiter.GetOwner().GetId(); keys.IsAdvisoryQueueKey(waiter.GetAwaitedKey()) && !dequeuedIDs[id] {
+			dequeuedIDs[id], isEnded = true, true
+			c.findBlockers(ctx, waiter, &protocol.RowLockBlockersRequest{DeadlockCycle: []uint32{waiter.Owner.ProcessId}})
+		}
+	}
+	return isEnded
 }
 
 // findBlockers sends request, to which it adds waiter. It returns nil after a failure, because the search is repeated.
@@ -131,6 +146,9 @@ func (c *Client) fetchWaitingSessions(ctx context.Context, maxAge time.Duration)
 		go func() { // It ends with the client.
 			defer close(next.done)
 			response, _ := metaclient.Call(c.ctx, c.meta, protocol.CallGateways, &protocol.GatewayCall{ListsWaitingSessions: true})
+			if response != nil {
+				c.hasOlderGateway.Store(slices.ContainsFunc(response.Answers, func(answer *protocol.GatewayAnswer) bool { return !answer.HasWaitingSessions && !answer.IsMissing }))
+			}
 			for _, answer := range response.GetAnswers() {
 				for _, session := range answer.GetSessionLocks() {
 					next.sessions[session.ProcessId] = session
@@ -141,9 +159,13 @@ func (c *Client) fetchWaitingSessions(ctx context.Context, maxAge time.Duration)
 	return c.waitingSessionCall.Load().waitForSessions(ctx)
 }
 
+// HasOlderGateway reports whether the last search has met a gateway of release 0.5.1 or earlier, which reports no session locks.
+func (c *Client) HasOlderGateway() bool { return c.hasOlderGateway.Load() }
+
 // searchSessionDeadlocks calls abort if the session with processID is in a cycle and its last holder of session locks to wait, until ctx ends.
 // The gateways answer at different times, so a cycle counts only among the records that are the same in two successive calls.
 func (c *Client) searchSessionDeadlocks(ctx context.Context, processID uint32, abort context.CancelCauseFunc) {
+	dequeuedIDs := map[uint64]bool{}
 	for isWaiting := true; isWaiting; isWaiting = timeutil.Sleep(ctx, sessionSearchInterval) {
 		earlier := c.fetchWaitingSessions(ctx, sessionSearchInterval/2)
 		if c.findSessionCycle(ctx, earlier, processID) == nil {
@@ -153,7 +175,12 @@ func (c *Client) searchSessionDeadlocks(ctx context.Context, processID uint32, a
 		maps.DeleteFunc(unchanged, func(id uint32, session *protocol.SessionLocks) bool {
 			return earlier[id].GetVersion() != session.Version
 		})
-		if cycle := c.findSessionCycle(ctx, unchanged, processID); cycle != nil {
+		cycle := c.findSessionCycle(ctx, unchanged, processID)
+		var rowWaits []*protocol.RowLockBlocker
+		for _, id := range cycle {
+			rowWaits = append(rowWaits, unchanged[id].GetAwaitedRow())
+		}
+		if cycle != nil && !c.endQueueWait(ctx, rowWaits, dequeuedIDs) {
 			abort(&DeadlockError{Cycle: cycle, HasSessionLock: true})
 		}
 	}

@@ -49,6 +49,8 @@ type rowLockSet struct {
 	// regions has the routes by which locks were requested.
 	regions    map[*routing.Region]struct{}
 	awaitedKey keys.Key
+	// waitStartTime is when awaitedKey was set.
+	waitStartTime time.Time
 	// sequence is that of the last notice.
 	sequence uint64
 	// reservedKey is locked exclusively for a rerun that has not asked for it yet, and is not in held.
@@ -275,6 +277,7 @@ func (s *rowLockSet) setAwaitedKey(key keys.Key) {
 	defer s.mutex.Unlock()
 	notice := &protocol.RowLockNotice{}
 	if s.awaitedKey = key; key != nil {
+		s.waitStartTime = time.Now()
 		notice = s.endPrefetchLocked(s.endReservationLocked())
 	}
 	if len(s.held) > 0 || notice.LoweredKeys != nil {

@@ -114,6 +114,22 @@ func (c *Client) ReportSessionLocks(isOnlyWaiters bool) (reports []*protocol.Ses
 	return reports
 }
 
+// ListBlockedSessions returns the process IDs of the gateway's sessions that have waited for one lock, of any kind, for minDuration.
+func (c *Client) ListBlockedSessions(minDuration time.Duration) map[uint32]bool {
+	isBlocked, maxStartTime := map[uint32]bool{}, time.Now().Add(-minDuration)
+	for _, session := range c.ReportSessionLocks(true) {
+		isBlocked[session.ProcessId] = session.WaitStartNanoseconds <= maxStartTime.UnixNano()
+	}
+	for _, set := range c.rowLocks.listSets() {
+		set.mutex.Lock()
+		if set.awaitedKey != nil && !set.waitStartTime.After(maxStartTime) {
+			isBlocked[set.owner.ProcessId] = true
+		}
+		set.mutex.Unlock()
+	}
+	return isBlocked
+}
+
 // SessionWait is one wait of a session. Its methods must not be called concurrently.
 type SessionWait struct {
 	client    *Client
@@ -152,6 +168,9 @@ func (w *SessionWait) SetAwaited(mode protocol.RowLockMode, lockKeys ...keys.Key
 	}
 	w.client.sessionLocks.updateSession(w.processID, func(record *sessionRecord) { record.awaited = w.awaited })
 }
+
+// Abort ends the context of the wait with cause. It may be called on any goroutine.
+func (w *SessionWait) Abort(cause error) { w.abort(cause) }
 
 // End takes the result of the wait. It replaces an error by ErrLockTimeout or a *DeadlockError, if one of those has ended the wait's context.
 func (w *SessionWait) End(err error) error {

@@ -76,12 +76,14 @@ func TestDeadlockOfAnyTwoKindsOfLockHasOneVictim(t *testing.T) {
 func TestRerunOfADeadlockReleasesItsAdvisoryLock(t *testing.T) {
 	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
 		const update = "UPDATE accounts SET balance = 2 * balance WHERE id = 1"
-		f.First.Run("BEGIN; " + update)
-		whole := f.Second.Send("BEGIN; SELECT pg_advisory_xact_lock(1); " + update + "; COMMIT")
-		require.Equal(t, harness.WaitingResult, whole.GetResult())
-		require.Equal(t, "COMMIT", f.First.Send("SELECT pg_advisory_xact_lock(1); COMMIT").GetResult())
-		require.Equal(t, "COMMIT", whole.GetResult())
-		f.First.RequireResult("SELECT balance, (SELECT count(*) FROM tessel.advisory_locks) FROM accounts WHERE id = 1", "400|0")
+		for _, request := range []string{"SELECT pg_advisory_xact_lock(1)", "SELECT pg_advisory_xact_lock_shared(1)"} {
+			f.First.Run("BEGIN; " + update)
+			whole := f.Second.Send("BEGIN; SELECT pg_advisory_xact_lock(1); " + update + "; COMMIT")
+			require.Equal(t, harness.WaitingResult, whole.GetResult())
+			require.Equal(t, "COMMIT", f.First.Send(request+"; COMMIT").GetResult())
+			require.Equal(t, "COMMIT", whole.GetResult())
+		}
+		f.First.RequireResult("SELECT balance, (SELECT count(*) FROM tessel.advisory_locks) FROM accounts WHERE id = 1", "1600|0")
 	})
 }
 
@@ -187,5 +189,48 @@ func TestDeadlockEndsAtOnceIfItsOldestTransactionClosesIt(t *testing.T) {
 			require.Equal(t, "error 40P01", <-youngest)
 			f.Second.Run("ROLLBACK")
 		}
+	})
+}
+
+func TestVictimThatCannotReleaseItsAdvisoryLockIsNotRerun(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("SET statement_timeout = '3s'; BEGIN; DELETE FROM accounts WHERE id = 1")
+		f.Second.Run("SELECT pg_advisory_lock(2)")
+		whole := f.Second.Send("SELECT pg_advisory_xact_lock(1), pg_advisory_unlock(2); DELETE FROM accounts WHERE id = 1")
+		require.Equal(t, harness.WaitingResult, whole.GetResult())
+		f.First.Run("SELECT pg_advisory_xact_lock(1); COMMIT")
+		require.Equal(t, "error 40P01", <-whole)
+	})
+}
+
+func TestQueueOfAnAdvisoryLockCausesNoDeadlock(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		job, monitor := harness.Client{Conn: f.Connect("gateway-1"), T: t}, harness.Client{Conn: f.Connect("gateway-1"), T: t}
+		for _, hold := range []string{"SELECT pg_advisory_xact_lock_shared(1)", "SELECT pg_advisory_lock_shared(1)"} {
+			f.First.Run("BEGIN; UPDATE accounts SET balance = 1 WHERE id = 1")
+			f.Second.Run("BEGIN; " + hold)
+			exclusive := job.Send("SELECT pg_advisory_xact_lock(1)")
+			require.Equal(t, harness.WaitingResult, exclusive.GetResult())
+			queued := f.First.Send("SELECT pg_advisory_xact_lock_shared(1); COMMIT")
+			require.Equal(t, harness.WaitingResult, queued.GetResult())
+			monitor.RequireResult(fmt.Sprintf("SELECT pg_blocking_pids(%d)", f.First.PgConn().PID()), fmt.Sprintf("{%d}", job.PgConn().PID()))
+			f.Second.Run("UPDATE accounts SET balance = 2 WHERE id = 1; COMMIT; SELECT pg_advisory_unlock_all()")
+			require.Equal(t, []string{"COMMIT", "SELECT 1\n"}, []string{<-queued, <-exclusive}, hold)
+		}
+	})
+}
+
+func TestChangeDoesNotExtendItsWaitForAWriterThatWaitsForIt(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("BEGIN; INSERT INTO accounts (id, balance) VALUES (10, 1)")
+		for i := range 3 {
+			f.Second.Run(fmt.Sprintf("ALTER TABLE accounts ADD note%d text", i))
+			f.First.Run(fmt.Sprintf("INSERT INTO accounts (id, balance) VALUES (%d, 1)", 11+i))
+		}
+		f.Second.Run("BEGIN; SELECT pg_advisory_xact_lock(1)")
+		writer, startTime := f.First.Send("SELECT pg_advisory_xact_lock(1); COMMIT"), time.Now()
+		f.Second.Run("ALTER TABLE accounts ADD fee int; COMMIT")
+		require.Less(t, time.Since(startTime), deadlockTimeout)
+		require.Equal(t, "COMMIT", <-writer)
 	})
 }

@@ -73,7 +73,7 @@ func (t *Tracker) answerCall(call *protocol.GatewayCall) *protocol.GatewayAnswer
 	if call.ListsSessionLocks {
 		answer.SessionLocks = t.describeSessionLocks()
 	} else if call.ListsWaitingSessions {
-		answer.SessionLocks = t.config.ReportSessionLocks(true)
+		answer.SessionLocks, answer.HasWaitingSessions = t.config.ReportSessionLocks(true), true
 	}
 	if call.ListsStatements {
 		answer.Statements, answer.WindowSeconds = t.statements.summarize()

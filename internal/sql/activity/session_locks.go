@@ -16,6 +16,8 @@ type SessionLock struct {
 	Owner LockOwner
 	// WaiterIDs has the process IDs of the sessions that it blocks, ascending. That of a background task is 0.
 	WaiterIDs []uint32
+	// EarlierWaiterIDs has, for each waiter that conflicts with no holder of the key, the conflicting waiters ahead of it.
+	EarlierWaiterIDs map[uint32][]uint32
 }
 
 // ListSessionLocks returns the session locks of the gateways that answer, the oldest first.
@@ -35,7 +37,13 @@ func (t *Tracker) ListSessionLocks(ctx context.Context) (locks []SessionLock, _ 
 	slices.SortFunc(sessions, func(a, b *protocol.SessionLocks) int { return cmp.Compare(a.ProcessId, b.ProcessId) })
 	holders := protocol.IndexSessionLocks(slices.Values(sessions))
 	for _, waiter := range sessions {
-		for _, blocker := range holders.ListBlockers(waiter) {
+		blockers := holders.ListBlockers(waiter)
+		if len(blockers) == 0 && len(waiter.Awaited) == 1 && waiter.AwaitedRow != nil {
+			if grants := holders[string(waiter.Awaited[0].Key)]; len(grants) > 0 {
+				locks[indexes[grants[0].SessionLock]].addEarlierWaiters(waiter, sessions)
+			}
+		}
+		for _, blocker := range blockers {
 			lock := &locks[indexes[blocker.SessionLock]]
 			lock.WaiterIDs = append(lock.WaiterIDs, txn.GetClientProcessID(waiter.ProcessId))
 		}
@@ -44,6 +52,18 @@ func (t *Tracker) ListSessionLocks(ctx context.Context) (locks []SessionLock, _ 
 		return cmp.Or(cmp.Compare(a.GrantTs, b.GrantTs), bytes.Compare(a.Key, b.Key), cmp.Compare(a.Owner.ProcessID, b.Owner.ProcessID))
 	})
 	return locks, err
+}
+
+func (l *SessionLock) addEarlierWaiters(waiter *protocol.SessionLocks, sessions []*protocol.SessionLocks) {
+	if l.EarlierWaiterIDs == nil {
+		l.EarlierWaiterIDs = map[uint32][]uint32{}
+	}
+	for _, other := range sessions {
+		if other.WaitStartNanoseconds < waiter.WaitStartNanoseconds && len(other.Awaited) == 1 &&
+			other.Awaited[0].Mode == protocol.RowLockExclusive && bytes.Equal(other.Awaited[0].Key, l.Key) {
+			l.EarlierWaiterIDs[waiter.ProcessId] = append(l.EarlierWaiterIDs[waiter.ProcessId], other.ProcessId)
+		}
+	}
 }
 
 func (t *Tracker) describeSessionLocks() []*protocol.SessionLocks {

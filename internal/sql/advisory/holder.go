@@ -39,7 +39,7 @@ func (c *Client) NewHolder(processID uint32, reportLoss func(error)) *Holder {
 	return &Holder{
 		lease: lease{
 			client: c, processID: processID, reportLoss: reportLoss, ctx: ctx, held: map[Key]Mode{}, outdated: map[Key]bool{},
-			changePermit: syncutil.NewSemaphore(1), renewalPermit: syncutil.NewSemaphore(1),
+			changePermit: syncutil.NewSemaphore(1), renewalPermit: syncutil.NewSemaphore(1), searchPermit: syncutil.NewSemaphore(1),
 		},
 		stopRenewals: cancel, sessionCounts: map[Lock]int{}, statementCounts: map[Lock]int{}, transactionPositions: map[Lock]int{},
 	}
@@ -101,10 +101,20 @@ func (h *Holder) takeLock(ctx context.Context, transaction *txn.Transaction, req
 		var wait *txn.SessionWait
 		waitCtx, wait = h.lease.client.transactions.BeginSessionWait(ctx, h.lease.processID, transaction.LockTimeout)
 		defer func() { err = wait.End(err) }()
+		h.lease.setAwaited(request.Lock, wait.Abort)
+		defer h.lease.endWait()
 		wait.SetAwaited(request.Mode.toRowLockMode(), request.Key.encode(lockTag))
 	}
 	mark := transaction.MarkLocks()
-	err = h.enterQueue(waitCtx, transaction, request)
+	err = h.enterQueue(waitCtx, transaction, request, request.Mode)
+	deadlock, isDeadlock := errors.AsType[*txn.DeadlockError](err)
+	isDequeued := isDeadlock && len(deadlock.Cycle) == 1
+	if isDequeued {
+		if err = h.lease.update(ctx, request.Lock); !errors.Is(err, errBlocked) {
+			return err
+		}
+		err = h.enterQueue(waitCtx, transaction, request, Exclusive) // The deadlock is real, and no search dequeues this request.
+	}
 	for delay := time.Duration(0); err == nil; {
 		if err = h.lease.update(ctx, request.Lock); request.IsTry || !errors.Is(err, errBlocked) {
 			break
@@ -113,18 +123,18 @@ func (h *Holder) takeLock(ctx context.Context, transaction *txn.Transaction, req
 		timeutil.Sleep(waitCtx, delay)
 		err = waitCtx.Err()
 	}
-	if err != nil || !request.IsTransactionLevel {
+	if err != nil || !request.IsTransactionLevel || isDequeued {
 		transaction.ReleaseUnwrittenLocks(mark)
 	}
 	return err
 }
 
-// enterQueue takes the row lock of request, if that is of use.
-func (h *Holder) enterQueue(ctx context.Context, transaction *txn.Transaction, request Request) error {
+// enterQueue takes the row lock of request in queueMode, if that is of use.
+func (h *Holder) enterQueue(ctx context.Context, transaction *txn.Transaction, request Request, queueMode Mode) error {
 	if transaction.IsReadOnly() || request.IsTry && !request.IsTransactionLevel {
 		return nil
 	}
-	options := txn.LockOptions{Mode: request.Mode.toRowLockMode()}
+	options := txn.LockOptions{Mode: queueMode.toRowLockMode()}
 	// The waiter ahead may wait for this session, which the queue would turn into a deadlock.
 	if request.IsTry || h.getMode(request.Key) != 0 || request.Mode == Shared && h.countLocks() > 0 {
 		options.Policy = txn.SkipLocked
@@ -195,8 +205,11 @@ func (h *Holder) releaseGrants(grants map[Lock]int, locks []Lock) {
 // HasLocks reports whether the session holds any lock.
 func (h *Holder) HasLocks() bool { return h != nil && h.countLocks() > 0 }
 
-// HasSessionLocks reports whether the session holds a lock of the session level.
-func (h *Holder) HasSessionLocks() bool { return h != nil && len(h.sessionCounts) > 0 }
+// HasLocksBefore reports whether ReleaseTransactionLocks with position would leave a lock.
+func (h *Holder) HasLocksBefore(position int) bool {
+	return h != nil && (len(h.sessionCounts) > 0 ||
+		slices.ContainsFunc(slices.Collect(maps.Values(h.transactionPositions)), func(granted int) bool { return granted < position }))
+}
 
 // CheckCommit is a txn.BeforeCommit that fails unless the session still has its locks at the commit.
 func (h *Holder) CheckCommit(ctx context.Context, oracleCommitTS protocol.Timestamp) error {

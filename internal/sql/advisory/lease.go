@@ -25,7 +25,8 @@ var (
 	// ErrLost ends a session whose locks others may have taken.
 	ErrLost = sqlerror.New(sqlerror.AdminShutdown, "terminating connection because its advisory locks have expired").
 		WithDetail("The gateway could not renew them for %s.", timeouts.AdvisoryLockLease)
-	errBlocked = errors.New("another session holds the advisory lock")
+	errDeadlock = sqlerror.New(sqlerror.DeadlockDetected, "deadlock detected").WithDetail("The session waits for an advisory lock whose holder waits for it.")
+	errBlocked  = errors.New("another session holds the advisory lock")
 )
 
 // lease keeps the rows of one session equal to the locks that it holds. It is safe for concurrent use.
@@ -39,15 +40,18 @@ type lease struct {
 	endTS atomic.Uint64
 
 	// Each permit is held for one kind of transaction. A renewal uses only the lease's row, so it never waits for a contended lock.
-	changePermit, renewalPermit syncutil.Semaphore
+	changePermit, renewalPermit, searchPermit syncutil.Semaphore
 
 	// mutex guards the fields below.
-	mutex      sync.Mutex
-	id         leaseID
-	isRenewing bool
-	held       map[Key]Mode
+	mutex                    sync.Mutex
+	id                       leaseID
+	isRenewing, isWaitStored bool
+	held                     map[Key]Mode
 	// outdated has the keys whose rows may give the session more than held does.
 	outdated map[Key]bool
+	// cancelWait is nil unless the session waits for awaited.
+	awaited    Lock
+	cancelWait context.CancelCauseFunc
 }
 
 // lower weakens the lock of key to mode, or releases it. flush then tells other sessions.
@@ -138,20 +142,24 @@ func (l *lease) runRenewals() {
 			l.submitChange(Lock{}, 0)
 		}
 		l.mutex.Lock()
+		if id, awaited := l.id, l.getStoredWaitLocked(); awaited.Mode != 0 && len(l.held) > 0 && l.searchPermit.TryAcquire() {
+			l.client.goroutines.Go(func() { l.searchDeadlock(id, awaited) })
+		}
 		l.isRenewing = l.id != 0
 		isRenewing = l.isRenewing
 		l.mutex.Unlock()
 	}
 }
 
-// renew extends the lease of a session with locks.
+// renew extends the lease of a session with locks, and stores the result of getStoredWaitLocked.
 func (l *lease) renew(ctx context.Context) error {
 	if err := l.renewalPermit.Acquire(ctx); err != nil {
 		return err
 	}
 	defer l.renewalPermit.Release()
 	l.mutex.Lock()
-	id, holdsLocks, row := l.id, len(l.held) > 0, leaseRow{ProcessID: l.processID}
+	id, holdsLocks, row := l.id, len(l.held) > 0, leaseRow{ProcessID: l.processID, Awaited: l.getStoredWaitLocked()}
+	l.isWaitStored = holdsLocks && (l.isWaitStored || row.Awaited.Mode != 0)
 	l.mutex.Unlock()
 	if !holdsLocks {
 		return nil
@@ -170,6 +178,7 @@ func (l *lease) renew(ctx context.Context) error {
 	case l.id != id || len(l.held) == 0:
 		return nil // The session has released its locks meanwhile, which deletes the lease.
 	case err == nil:
+		l.isWaitStored = row.Awaited.Mode != 0
 		l.endTS.Store(max(l.endTS.Load(), uint64(row.getEndTS())))
 	case errors.Is(err, ErrLost):
 		l.reportLoss(ErrLost)

@@ -64,6 +64,8 @@ func (l Lock) conflictsWith(held Mode) bool { return l.Mode == Exclusive || held
 type leaseRow struct {
 	RenewalTS protocol.Timestamp
 	ProcessID uint32
+	// Awaited has no Mode unless the session waits beside an older gateway.
+	Awaited Lock `cbor:",omitzero"`
 }
 
 func (l *leaseRow) getEndTS() protocol.Timestamp { return l.RenewalTS.Add(timeouts.AdvisoryLockLease) }

@@ -74,18 +74,24 @@ func (x *execution) applyAdvisoryCall(call system.AdvisoryCall) (isDone bool, er
 // canReleaseSessionLocks reports whether the rerun of a deadlock's victim can begin without advisory locks. The client may rely on
 // one of the session level, or on one from before a savepoint, even if the rerun fails.
 func (s *Session) canReleaseSessionLocks() bool {
-	return !s.advisoryLocks.HasSessionLocks() && !s.transaction.hasSavepoints()
+	return !s.advisoryLocks.HasLocksBefore(s.transaction.findLastAdvisoryRelease()+1) && !s.transaction.hasSavepoints()
 }
 
-// releaseSessionLocks precedes such a rerun, which would otherwise close the same cycle again. A release cannot be repeated, so it keeps its result.
-func (s *Session) releaseSessionLocks() {
-	firstPosition := s.transaction.advisoryCallCount
-	for position, result := range s.transaction.initial.advisoryResults {
-		if result.call.IsUnlock || result.call.Mode == 0 {
-			firstPosition = max(firstPosition, position+1)
+// findLastAdvisoryRelease returns the position of the last recorded call that releases locks, or -1. A rerun cannot repeat it, nor the calls before it.
+func (t *transaction) findLastAdvisoryRelease() (lastPosition int) {
+	if lastPosition = -1; t.initial != nil {
+		for position, result := range t.initial.advisoryResults {
+			if result.call.IsUnlock || result.call.Mode == 0 {
+				lastPosition = max(lastPosition, position)
+			}
 		}
 	}
-	s.undoAdvisoryCalls(firstPosition)
+	return lastPosition
+}
+
+// releaseSessionLocks precedes such a rerun, which would otherwise close the same cycle again.
+func (s *Session) releaseSessionLocks() {
+	s.undoAdvisoryCalls(max(s.transaction.advisoryCallCount, s.transaction.findLastAdvisoryRelease()+1))
 	s.tableLocks.ReleaseLocks(tablelock.Mark{})
 }
 

@@ -87,8 +87,9 @@ func (m *Manager) GetDrainStatus(drain *protocol.TableDrain) *protocol.TableDrai
 		m.intentTimestamps.Store(keys.TableID(id), max(m.getIntentTS(keys.TableID(id)), protocol.Timestamp(drain.IntentTs)))
 	}
 	status := &protocol.TableDrainStatus{AllowsConcurrentHolders: true}
+	listBlocked := sync.OnceValue(func() map[uint32]bool { return m.transactions.ListBlockedSessions(drainTimeout) })
 	for participant := range m.participants {
-		participant.writer.addToDrainStatus(drain, status)
+		participant.writer.addToDrainStatus(drain, status, func() bool { return listBlocked()[participant.processID] })
 	}
 	return status
 }

@@ -78,7 +78,8 @@ func (w *writerState) admitTables() {
 
 // addToDrainStatus counts the transaction if drain waits for it. So that a series of schema changes starves no writer,
 // one that has waited for an earlier holder precedes the next, whatever its tables now are, and each failure doubles its time.
-func (w *writerState) addToDrainStatus(drain *protocol.TableDrain, status *protocol.TableDrainStatus) {
+// That ends once isBlocked reports a long wait for a lock, which may be part of a cycle with the drain.
+func (w *writerState) addToDrainStatus(drain *protocol.TableDrain, status *protocol.TableDrainStatus, isBlocked func() bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	isDrained := func(id keys.TableID) bool { return slices.Contains(drain.TableIds, uint32(id)) }
@@ -92,7 +93,11 @@ func (w *writerState) addToDrainStatus(drain *protocol.TableDrain, status *proto
 		}
 	case slices.ContainsFunc(w.tableIDs, isDrained), len(w.tableIDs) > 0 && w.awaitedHolder != 0 && !isAwaiting:
 		status.WriterCount++
-		status.TimeoutMs = max(status.TimeoutMs, uint64(drainBackoff.GetDelay(w.failureCount).Milliseconds()))
+		timeout := drainBackoff.GetDelay(w.failureCount)
+		if timeout > drainTimeout && isBlocked() {
+			timeout = drainTimeout
+		}
+		status.TimeoutMs = max(status.TimeoutMs, uint64(timeout.Milliseconds()))
 	}
 }
 

@@ -94,11 +94,11 @@ func (l *lock) grantQueued() {
 	}
 }
 
-// FailWaiter ends the wait of the owner with waiterID, if that is for key.
+// FailWaiter ends the wait of the owner with waiterID, if that is for key. deadlockCycle is that of protocol.RowLockBlockersRequest.
 func (t *Table) FailWaiter(waiterID uint64, key keys.Key, deadlockCycle []uint32) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if requester := t.findWaiterLocked(waiterID, key); requester != nil {
+	if requester := t.findWaiterLocked(waiterID, key); requester != nil && (len(deadlockCycle) > 1 || requester.waiter.mode == protocol.RowLockShared) {
 		requester.waiter.DeadlockCycle = deadlockCycle
 		t.cancelWaitLocked(requester.waiter)
 	}

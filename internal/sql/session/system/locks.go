@@ -207,6 +207,7 @@ func defineLockFunctions() []*expr.Function {
 		holderIDs := listProcessIDs(holders, processID)
 		sessionLocks, err := state.ListSessionLocks()
 		for _, lock := range sessionLocks {
+			holderIDs = append(holderIDs, lock.EarlierWaiterIDs[processID]...)
 			if processID != 0 && slices.Contains(lock.WaiterIDs, processID) && !slices.Contains(holderIDs, lock.Owner.ProcessID) {
 				holderIDs = append(holderIDs, lock.Owner.ProcessID)
 			}
