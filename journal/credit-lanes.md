@@ -12,6 +12,17 @@ There are three lanes, because each is first come, first served, and a schema ch
 
 The first chunk takes its credits at all stores before it locks anything. Later chunks are ordered by the start of their commit, so few commits are partly locked.
 
+## The queue of the medium lane
+
+A payment passes the store's queue twice, so with the batches' target of 250 ms it took about a second. Two alternating pairs, with 600 clients of 400 kB and 40 payments a second, on a busy machine:
+
+| Target and minimum | Payments' median in each 3 s | Inserts a second | Stores' peak memory |
+| --- | --- | --- | --- |
+| 250 ms, 2 MiB | 0.9 to 7.3 s; 0.8 to 2.8 s | 126; 146 | 2.2 to 2.7 GB |
+| 60 ms, 1 MiB | 0.2 to 0.5 s; 0.2 to 0.4 s | 176; 152 | 1.5 to 1.7 GB |
+
+With 400 clients of 1 MB, which use the bulk lane, the payments' median was up to 4.4 s in 0.5.1, and is 0.26 s in the first 3 s and then 30 ms (one run each).
+
 ## Options that were reasoned about, and not built
 
 | Option | Why not |

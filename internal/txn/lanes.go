@@ -16,7 +16,10 @@ import (
 
 // The minimum windows of all gateways at one store. The store itself limits the bulk requests in its logs, so their window
 // only bounds those that wait in its memory.
-const smallLaneWindowBytes, mediumLaneWindowBytes, bulkLaneWindowBytes = 256 << 10, 2 << 20, 32 << 20
+const smallLaneWindowBytes, mediumLaneWindowBytes, bulkLaneWindowBytes = 256 << 10, 1 << 20, 32 << 20
+
+// mediumLaneQueueDelay is short, because each small commit passes that queue twice.
+const mediumLaneQueueDelay = 60 * time.Millisecond
 
 // laneSet has the credits for the prewrites outside batches, by size, so that no prewrite queues behind much larger ones.
 type laneSet struct {
@@ -26,7 +29,9 @@ type laneSet struct {
 
 func newLaneSet(router *routing.Router) laneSet {
 	return laneSet{
-		small: batch.NewLane(router, smallLaneWindowBytes), medium: batch.NewLane(router, mediumLaneWindowBytes), bulk: batch.NewLane(router, bulkLaneWindowBytes),
+		small:  batch.NewLane(router, smallLaneWindowBytes, 0),
+		medium: batch.NewLane(router, mediumLaneWindowBytes, mediumLaneQueueDelay),
+		bulk:   batch.NewLane(router, bulkLaneWindowBytes, 0),
 	}
 }
 

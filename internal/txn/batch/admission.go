@@ -55,7 +55,7 @@ func (a *admission) hasRoom(storeID protocol.NodeID, mayOverdraw bool) bool {
 		// One batch with the whole window would be answered at once, and so enlarge the window each time.
 		store := granted.store
 		minWindow := store.getMinRowWindow(a.minRowWindow)
-		return (!store.rows.isFull(minWindow, store.transitDelay) || mayOverdraw && store.isOverdrawn) && float64(2*granted.rowCredits-minWindow) < store.rows.answeredCredits
+		return (!store.rows.isFull(minWindow, store.queueDelay+store.transitDelay) || mayOverdraw && store.isOverdrawn) && float64(2*granted.rowCredits-minWindow) < store.rows.answeredCredits
 	}
 }
 

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -37,6 +38,8 @@ const (
 type creditTable struct {
 	// loneMinRowWindow replaces sharedMinRowWindow in a Lane. It is 0 for batches.
 	loneMinRowWindow int
+	// loneQueueDelay, unless 0, replaces targetQueueDelay in the windows for rows.
+	loneQueueDelay time.Duration
 
 	mutex  sync.Mutex
 	stores map[protocol.NodeID]*storeCredits
@@ -51,6 +54,8 @@ func countRowCredits(key keys.Key, valueBytes int) int {
 // storeCredits is the state of one store at updateTime.
 type storeCredits struct {
 	rows, prewrites window
+	// queueDelay is the target of the window for rows.
+	queueDelay time.Duration
 	// grants is in order of time.
 	grants     []*grant
 	updateTime time.Time
@@ -69,7 +74,7 @@ type storeCredits struct {
 }
 
 func (s *storeCredits) isFull(usualMinRowWindow int) bool {
-	return s.rows.isFull(s.getMinRowWindow(usualMinRowWindow), s.transitDelay) || s.prewrites.isFull(minPrewriteWindow, s.transitDelay)
+	return s.rows.isFull(s.getMinRowWindow(usualMinRowWindow), s.queueDelay+s.transitDelay) || s.prewrites.isFull(minPrewriteWindow, targetQueueDelay+s.transitDelay)
 }
 
 // isProbeDue allows one prewrite beyond the windows each time that the age of the oldest grant doubles. The prewrites of a Lane
@@ -96,8 +101,9 @@ type window struct {
 	answeredCredits float64
 }
 
-func (w *window) isFull(minWindow int, transitDelay time.Duration) bool {
-	return float64(w.heldCredits-minWindow) >= w.answeredCredits*float64(targetQueueDelay+transitDelay)/float64(targetQueueDelay)
+// isFull reports whether the window holds minWindow and what the store answers in coveredDelay.
+func (w *window) isFull(minWindow int, coveredDelay time.Duration) bool {
+	return float64(w.heldCredits-minWindow) >= w.answeredCredits*float64(coveredDelay)/float64(targetQueueDelay)
 }
 
 // grant is the credits of one batch at one store.
@@ -117,7 +123,7 @@ type grantSet map[protocol.NodeID]*grant
 func (t *creditTable) getStore(storeID protocol.NodeID, now time.Time) *storeCredits {
 	store := t.stores[storeID]
 	if store == nil {
-		if store = (&storeCredits{updateTime: now}); t.stores == nil {
+		if store = (&storeCredits{queueDelay: cmp.Or(t.loneQueueDelay, targetQueueDelay), updateTime: now}); t.stores == nil {
 			t.stores = map[protocol.NodeID]*storeCredits{}
 		}
 		t.stores[storeID] = store

@@ -24,10 +24,11 @@ type Lane struct {
 	hasTimer bool
 }
 
-// NewLane returns a lane in which the minimum windows of all gateways at one store hold about sharedMinWindowBytes.
-func NewLane(router *routing.Router, sharedMinWindowBytes int) *Lane {
-	lane := &Lane{router: router}
-	lane.credits.loneMinRowWindow, lane.waiting = sharedMinWindowBytes/bytesPerCredit, newWaitQueue(&lane.credits)
+// NewLane returns a lane in which the minimum windows of all gateways at one store hold about sharedMinWindowBytes. Beyond
+// those, it keeps a queue of queueDelay at the store, or of the batches' length if that is 0.
+func NewLane(router *routing.Router, sharedMinWindowBytes int, queueDelay time.Duration) *Lane {
+	lane := &Lane{router: router, credits: creditTable{loneMinRowWindow: sharedMinWindowBytes / bytesPerCredit, loneQueueDelay: queueDelay}}
+	lane.waiting = newWaitQueue(&lane.credits)
 	return lane
 }
 
