@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tessel/internal/keys"
@@ -168,6 +169,11 @@ func (r *Router) HasHealthyMajority(region *Region) bool {
 		}
 	}
 	return 2*healthyCount > len(region.Voters)
+}
+
+// HasSuspectedVoter reports whether region lacks a voter, so that one more failure may cost it its majority.
+func (r *Router) HasSuspectedVoter(region *Region) bool {
+	return slices.ContainsFunc(region.Voters, func(id protocol.NodeID) bool { return !r.GetStore(id).isHealthy() })
 }
 
 func (t *Table) findGaps(spans []keys.Span) []keys.Span {

@@ -116,13 +116,13 @@ func (t *Transaction) commitWriteOnly(ctx context.Context, mutations []mvcc.Muta
 				// A rerun reserves the row, so later increments cannot starve it.
 				return 0, t.convertFailure(&commit.KeyFailure{Key: failure.Key, Status: mvcc.StatusLocked})
 			}
-			err = t.client.waitForKey(ctx, failure.Key, &mvcc.Mutation{Kind: mvcc.KindPut})
+			err = t.waitForBlockers(ctx, failure.Key, &mvcc.Mutation{Kind: mvcc.KindPut})
 		case !isFailure || !failure.IsConflict() || hasTimedOut(),
 			failure.Status == mvcc.StatusWriteConflict && mutations[commit.SearchMutations(mutations, failure.Key)].ReadTS != 0:
 			return commitTS, t.convertFailure(err)
 		case failure.Status == mvcc.StatusLocked && !isAlone:
 			conflictCount++
-			err = t.client.waitForKey(ctx, failure.Key, &mutations[commit.SearchMutations(mutations, failure.Key)])
+			err = t.waitForBlockers(ctx, failure.Key, &mutations[commit.SearchMutations(mutations, failure.Key)])
 		default:
 			conflictCount++
 			err = backOff()

@@ -157,23 +157,22 @@ func (c *loneCommit) prepare(ctx context.Context, beforeCommit BeforeCommit) (pr
 
 // prewrite has the priorityTime of batch.Lane.Acquire. All chunks of a commit have the same, so that few commits are partly locked.
 func (c *loneCommit) prewrite(ctx context.Context, method command.Method, mutations []mvcc.Mutation, priorityTime time.Time) error {
-	isBulk := method.GetClass() == protocol.StoreWriteBulk.GetClass()
-	send := func() (err error) {
-		credits, lanes := c.firstCredits, c.transaction.client.lanes
-		if isBulk {
-			credits, err = lanes.bulk.Acquire(ctx, priorityTime, iterateRowSizes(mutations))
-		} else if credits == nil {
-			credits, err = lanes.chooseForChunk(mutations).Acquire(ctx, priorityTime, iterateRowSizes(mutations))
+	acquire := func() (*batch.Credits, error) {
+		lanes := c.transaction.client.lanes
+		if method.GetClass() == protocol.StoreWriteBulk.GetClass() {
+			return lanes.bulk.Acquire(ctx, priorityTime, iterateRowSizes(mutations))
+		} else if c.firstCredits != nil {
+			return c.firstCredits, nil
 		}
-		if err != nil {
-			return err
-		}
+		return lanes.chooseForChunk(mutations).Acquire(ctx, priorityTime, iterateRowSizes(mutations))
+	}
+	send := func(credits *batch.Credits) error {
 		return sendWithCredits(ctx, c.Coordinator.Commands, c.newPrewriteSender(method), mutations, credits)
 	}
 	if c.isStaged {
-		return c.retryWhileRefused(ctx, send, mvcc.StatusLocked, mvcc.StatusRowLocked)
+		return c.retryWhileRefused(ctx, acquire, send, mvcc.StatusLocked, mvcc.StatusRowLocked)
 	}
-	return send()
+	return c.retryWhileRefused(ctx, acquire, send)
 }
 
 func (c *loneCommit) newPrewriteSender(method command.Method) command.Sender[mvcc.Mutation] {

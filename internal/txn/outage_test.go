@@ -3,7 +3,9 @@ package txn_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -241,5 +243,87 @@ func TestCommitThatOutlastsAnOutageWaitsForALock(t *testing.T) {
 		for _, name := range plan.storeNames {
 			f.Restart(name)
 		}
+	})
+}
+
+// K1286: only the outage that a batch met was excused.
+func TestOutageDoesNotUseUpTheRetriesOfConflicts(t *testing.T) {
+	for name, isAlone := range map[string]bool{"before a lone commit": true, "during the wait for a lock": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount}, func(f *txntest.Fixture) {
+				plan := planOutage(f, true)
+				f.IsPlacementPaused.Store(true)
+				f.Commit(f.BeginPut(f.Transactions, 0, plan.lostRow))
+				other := f.NewClient("other")
+				first, second := f.BeginPut(other.Transactions, 1, plan.lostRow), f.BeginPut(other.Transactions, 1, plan.lostRow+1)
+				holders := []*txntest.PausedCommit{f.StartCommit(first).WaitUntilPaused(), f.StartCommit(second).WaitUntilPaused()}
+				var writer sync.WaitGroup
+				defer writer.Wait()
+				payment := f.Begin(f.Transactions)
+				payment.HasLowestKeyAsPrimary = isAlone
+				require.NoError(f.T, payment.Increment(txntest.EncodeKey(plan.lostRow), f.EncodeDeltas(5)))
+				require.NoError(f.T, payment.Insert(txntest.EncodeKey(plan.lostRow+1), f.EncodeRow(5)))
+				if !isAlone {
+					startCommits(f, &writer, []*txn.Transaction{payment})
+					time.Sleep(100 * time.Millisecond)
+				}
+				for _, name := range plan.storeNames {
+					f.Crash(name)
+				}
+				if isAlone {
+					startCommits(f, &writer, []*txn.Transaction{payment})
+				}
+				time.Sleep(timeouts.ConflictRetryTimeout + time.Second)
+				for _, name := range plan.storeNames {
+					f.Restart(name)
+				}
+				for _, holder := range holders {
+					time.Sleep(2 * time.Second)
+					_, err := holder.Resume(context.Canceled)
+					require.ErrorIs(f.T, err, context.Canceled)
+				}
+			})
+		})
+	}
+}
+
+// K139, when the two stores fail one after the other.
+func TestOutcomesLeaveARegionThatLacksAVoter(t *testing.T) {
+	t.Parallel()
+	txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount}, func(f *txntest.Fixture) {
+		const burstSize, burstInterval = 40, 100 * time.Millisecond
+		plan := planOutage(f, true)
+		f.IsPlacementPaused.Store(true)
+		isFirstStore := func(id protocol.NodeID) bool { return f.GetStoreName(id) == plan.storeNames[0] }
+		if slices.ContainsFunc(f.FindRegion(txntest.EncodeKey(plan.availableRow)).Voters, isFirstStore) {
+			slices.Reverse(plan.storeNames)
+		}
+		offset := 0
+		insertBurst := func(firstRow int, check txn.BeforeCommit) {
+			var writers sync.WaitGroup
+			defer writers.Wait()
+			for range burstSize {
+				offset++
+				member := f.Begin(f.Transactions)
+				require.NoError(f.T, member.Insert(txntest.EncodeKey(firstRow+offset), f.EncodeRow(1)))
+				writers.Go(func() {
+					time.Sleep(burstInterval - time.Duration(time.Now().UnixNano())%burstInterval)
+					_, err := member.Commit(f.T.Context(), check)
+					assert.NoError(f.T, err)
+				})
+			}
+		}
+		insertBurst(plan.lostRow, nil) // That region gets the outcomes.
+		f.Crash(plan.storeNames[0])
+		time.Sleep(5 * time.Second)
+		insertBurst(plan.availableRow, nil)
+		var checkCount atomic.Int64
+		insertBurst(plan.availableRow, func(context.Context, protocol.Timestamp) error {
+			if checkCount.Add(1) == burstSize/2 {
+				f.Isolate(plan.storeNames[1])
+			}
+			return nil
+		})
 	})
 }

@@ -62,6 +62,7 @@ func (t *Transaction) repeatUntilAnswered(
 	var retry routing.Retry
 	var deadline time.Time
 	var unavailable *routing.Region
+	startTime, excusedDuration := time.Now(), t.excusedDuration
 	for c := t.client; ; {
 		if unavailable == nil {
 			unavailable = c.unavailableRegions.findWrittenRegion(c.router, mutations)
@@ -76,6 +77,7 @@ func (t *Transaction) repeatUntilAnswered(
 			unavailable = nil
 			continue
 		}
+		t.excusedDuration = excusedDuration + time.Since(startTime)
 		commitTS, err := runAttempt(ctx, mutations, beforeCommit)
 		failure, isFailure := errors.AsType[*commit.KeyFailure](err)
 		if !isFailure || !failure.IsUnanswered() {

@@ -17,6 +17,7 @@ import (
 	"tessel/internal/routing"
 	"tessel/internal/syncutil"
 	"tessel/internal/timeouts"
+	"tessel/internal/txn/batch"
 	"tessel/internal/txn/command"
 	"tessel/internal/txn/commit"
 )
@@ -223,15 +224,14 @@ func stageItems[Item any](
 			return nil
 		},
 	}
-	send := func() error {
-		// An import may last for hours, so each of its requests queues anew.
-		credits, err := c.transaction.client.lanes.bulk.Acquire(ctx, time.Now(), iterateSizes(items, getKey, getValueSize))
-		if err != nil {
-			return err
-		}
+	// An import may last for hours, so each of its requests queues anew.
+	acquire := func() (*batch.Credits, error) {
+		return c.transaction.client.lanes.bulk.Acquire(ctx, time.Now(), iterateSizes(items, getKey, getValueSize))
+	}
+	send := func(credits *batch.Credits) error {
 		return sendWithCredits(ctx, c.Coordinator.Commands, sender, items, credits)
 	}
-	return c.retryWhileRefused(ctx, send, mvcc.StatusLocked, mvcc.StatusRowLocked, mvcc.StatusOutOfMemory)
+	return c.retryWhileRefused(ctx, acquire, send, mvcc.StatusLocked, mvcc.StatusRowLocked, mvcc.StatusOutOfMemory)
 }
 
 func (c *stagedCommit) addSpan(span keys.Span) {

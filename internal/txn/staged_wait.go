@@ -14,6 +14,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
+	"tessel/internal/txn/batch"
 	"tessel/internal/txn/commit"
 )
 
@@ -48,10 +49,18 @@ func (c *loneCommit) waitForRefusedKey(ctx context.Context, key keys.Key) error 
 
 // retryWhileRefused repeats send while it fails with one of statuses, for up to timeouts.ConflictRetryTimeout. It queues for a row lock
 // that refuses it. That counts toward the timeout only during the commit, because no search for deadlocks sees who waits for a prewrite.
-func (c *loneCommit) retryWhileRefused(ctx context.Context, send func() error, statuses ...mvcc.Status) error {
+// The waits of acquire, which precedes each send, never count.
+func (c *loneCommit) retryWhileRefused(
+	ctx context.Context, acquire func() (*batch.Credits, error), send func(*batch.Credits) error, statuses ...mvcc.Status,
+) error {
 	deadline, isCommitting := time.Now().Add(timeouts.ConflictRetryTimeout), c.mutations != nil
 	for delay := time.Duration(0); ; {
-		err := send()
+		queueTime := time.Now()
+		credits, err := acquire()
+		if deadline = deadline.Add(time.Since(queueTime)); err != nil {
+			return err
+		}
+		err = send(credits)
 		failure, isFailure := errors.AsType[*commit.KeyFailure](err)
 		if !isFailure || !slices.Contains(statuses, failure.Status) || time.Now().After(deadline) {
 			return err

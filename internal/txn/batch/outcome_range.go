@@ -3,6 +3,7 @@ package batch
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -153,25 +154,35 @@ func (b *batch) addPrimaryLock() {
 }
 
 // reviseOutcomeRange moves the later outcomes to the fastest store that has locked its keys of this batch, if the
-// primary's region has failed or stalled, or if its store is much slower. It reports whether they have another range.
+// primary's region has failed or stalled, or if its store is much slower. They also leave a region that lacks a voter for one that does
+// not, because the loss of its majority would leave the members of other regions in doubt. It reports whether they have another range.
 func (b *batch) reviseOutcomeRange(hasPrimaryFailed bool) (hasMoved bool) {
 	if current := b.queue.outcomeRange.Load(); b.outcomeRange == nil || current != b.outcomeRange {
 		return current != nil
 	}
 	links := b.Coordinator.Links
 	var primaryStore *routing.Store
+	isAtRisk := false
 	if region := b.Coordinator.Router.Snapshot().Find(b.PrimaryKey); region != nil {
-		primaryStore = b.Coordinator.Router.GetStore(region.Leader)
+		primaryStore, isAtRisk = b.Coordinator.Router.GetStore(region.Leader), b.Coordinator.Router.HasSuspectedVoter(region)
 	}
 	primaryLatency := links.GetLatency(primaryStore)
+	isFaster := func(store *routing.Store) bool {
+		return hasPrimaryFailed || links.GetLatency(store)*maxOutcomeLatencyRatio < primaryLatency
+	}
 	b.mutex.Lock()
 	candidates := slices.DeleteFunc(slices.Clone(b.shares), func(candidate share) bool {
 		return candidate.Store == primaryStore || candidate.pendingCount > 0 || candidate.isUnavailable ||
-			!hasPrimaryFailed && links.GetLatency(candidate.Store)*maxOutcomeLatencyRatio >= primaryLatency
+			!isFaster(candidate.Store) && (!isAtRisk || math.IsInf(links.GetLatency(candidate.Store), 1))
 	})
 	b.mutex.Unlock()
 	slices.SortFunc(candidates, func(x, y share) int { return cmp.Compare(links.GetLatency(x.Store), links.GetLatency(y.Store)) })
 	for _, candidate := range candidates {
+		if !hasPrimaryFailed && (!isAtRisk || !isFaster(candidate.Store)) {
+			candidate.Regions = slices.DeleteFunc(slices.Clone(candidate.Regions), func(group routing.RegionItems[mvcc.Mutation]) bool {
+				return b.Coordinator.Router.HasSuspectedVoter(group.Region)
+			})
+		}
 		coldMutations := slices.DeleteFunc(candidate.ListItems(), func(mutation mvcc.Mutation) bool { return mutation.Kind == mvcc.KindLock || mutation.Parts != nil })
 		if len(coldMutations) > 0 {
 			b.queue.outcomeRange.CompareAndSwap(b.outcomeRange, b.queue.newOutcomeRange(coldMutations))
