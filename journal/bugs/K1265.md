@@ -1,9 +1,11 @@
 # K1265: An overload commits less than the capacity
 
-Status: open
+Status: partly fixed
 
 - **Found by:** runs on 90 one-core machines.
 - **Symptom:** They committed all of 40,000 transfers/s, but 30,000 of 60,000.
-- **Tried:** [Smaller windows at a saturated store](../credits-by-store-latency.md) are in the product, and were not run at that overload. Fewer requests to such a store are in `855d676d`, which the next commit reverts.
+- **Cause:** One is reproduced: the queues made the outcome range look stalled, and each of its moves rolled back the open batches. On one machine that wasted a third of the prewrites.
+- **Fix:** [Those timeouts follow the latency](../slow-quorums.md), which raised the rate in that overload by 16 to 49%.
+- **Open:** The overload was not repeated on many machines. A saturated machine's fixed costs, for scans and requests, do not shrink, so it loses more rows than its share of time. Fewer requests (`855d676d`) showed no gain on one machine.
 - **Workaround:** Limit the offered rate or the connections.
-- **Test:** None, because the simulation's time has no cost of CPU.
+- **Test:** `TestSlowQuorumCausesNoRepeatedPrewrites` in `internal/txn` covers the fix. The rest has none, because the simulation's time has no cost of CPU.
