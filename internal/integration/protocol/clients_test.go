@@ -87,9 +87,10 @@ func TestPartitionsSurviveDumpsInBothDirections(t *testing.T) {
 		return runClient(t, serverURL, pgtest.FindProgram(t, "psql"), append([]string{"-XqAt", "-v", "ON_ERROR_STOP=1"}, arguments...)...)
 	}
 	describe := func(serverURL string) string {
-		return runPsql(serverURL, "-c", "SET TimeZone = 'UTC'", "-c", `\d+ events`, "-c", `\d+ early`, "-c", `\d events_note`, "-c",
+		output := runPsql(serverURL, "-c", "SET TimeZone = 'UTC'", "-c", `\d+ events`, "-c", `\d+ early`, "-c", `\d events_note`, "-c",
 			`SELECT tableoid::regclass, * FROM events ORDER BY id; SELECT inhrelid::regclass::text, inhparent::regclass FROM pg_inherits ORDER BY 1;
 			SELECT bool_and(indisvalid) FROM pg_index`)
+		return strings.ReplaceAll(output, "nextval('public.", "nextval('") // A default keeps the schema with which the dump has written it.
 	}
 	sourceURL := startLoopbackCluster(t)
 	runPsql(sourceURL, "-c", `CREATE TABLE events (id bigserial, at timestamptz, note text, PRIMARY KEY (id, at), UNIQUE (note, at)) PARTITION BY RANGE (at);

@@ -68,3 +68,10 @@ func TestArchiveHasTheDependenciesOfPostgreSQLAndRestoresInParallel(t *testing.T
 		})
 	}
 }
+
+func TestDefaultKeepsTheSchemaOfItsSequence(t *testing.T) {
+	t.Parallel()
+	requireSameOutput(t, pgtest.FindProgram(t, "psql"), "-XqAt", "-v", "ON_ERROR_STOP=1", "-c", `CREATE SCHEMA tenant; CREATE SEQUENCE tenant.s; CREATE SEQUENCE public.s START 100;
+		SET search_path = tenant, public; CREATE TABLE items (id int); ALTER TABLE items ADD number bigint DEFAULT nextval('public.s');
+		INSERT INTO items (id) VALUES (1); TABLE items`)
+}

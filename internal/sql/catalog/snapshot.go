@@ -28,6 +28,7 @@ type Snapshot struct {
 	size snapshotSize
 	// partitioned caches GetPartitioned, by the relation ID.
 	partitioned sync.Map
+	viewDomains viewDomainCache
 	// foreignKeys caches ListForeignKeys.
 	foreignKeys foreignKeyCache
 }

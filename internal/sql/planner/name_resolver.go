@@ -91,8 +91,6 @@ func (nr *nameResolver) resolveRelationLiteral(literal *expr.Expr) *expr.Expr {
 	text := expr.QuoteIdentifier(found.Schema) + "." + expr.QuoteIdentifier(found.Name)
 	if node := nr.literals[literal]; node.GetSval() != nil && nr.needsQualifier(written.Schema, found) {
 		nr.edits.Literals[node] = text
-	} else if node.GetSval() != nil && written.Schema == publicSchema && !nr.qualifiesPublic && must(nr.catalog.LookupRelation(catalogSchema, found.Name)) == nil {
-		nr.edits.Literals[node] = expr.QuoteIdentifier(found.Name) // A default has the same text after a dump.
 	}
 	return expr.NewConstant(types.NewString(text), literal.Type)
 }

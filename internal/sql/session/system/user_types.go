@@ -41,20 +41,22 @@ func getColumnTypeOID(state State, column schema.Column) int64 {
 
 // listColumnsWithDomains plans the query of a view, which stores only the base types of its columns.
 func listColumnsWithDomains(state State, described class) []schema.Column {
-	if described.kind != "v" || described.relation == nil || len(state.Snapshot().ListUserTypes()) == 0 {
+	if described.kind != "v" || described.relation == nil {
 		return described.columns
-	}
-	query, err := parser.ParseQuery(described.relation.View.Query)
-	if err != nil {
-		return described.columns
-	}
-	planned, err := planner.PlanStored(state.Names(), query)
-	if err != nil {
-		return described.columns // The query no longer binds.
 	}
 	columns := slices.Clone(described.columns)
-	for i := range min(len(columns), len(planned.Columns)) {
-		columns[i].Domain = planned.Columns[i].Domain
+	domains := state.Snapshot().GetViewDomains(described.relation, func() (domains []*schema.UserType) {
+		if query, err := parser.ParseQuery(described.relation.View.Query); err == nil {
+			if planned, err := planner.PlanStored(state.Names(), query); err == nil {
+				for _, column := range planned.Columns {
+					domains = append(domains, column.Domain)
+				}
+			}
+		}
+		return domains
+	})
+	for i := range min(len(columns), len(domains)) {
+		columns[i].Domain = domains[i]
 	}
 	return columns
 }
