@@ -143,17 +143,18 @@ func (l DetachedLocks) Release() { l.set.release() }
 
 // DetachLocks takes the row locks from t, which may be nil or finished. If t still commits, that fails if one of its written rows
 // has changed. Nothing would check its shared locks, so canCommit is false if it had any.
-// So it is if t has staged rows, because the rerun would wait for those until t is closed.
+// So it is if t has staged rows, which this discards.
 func (t *Transaction) DetachLocks() (_ DetachedLocks, canCommit bool) {
 	if t == nil || t.locks == nil {
 		return DetachedLocks{}, t == nil || t.staged == nil
 	}
 	t.DropPrefetched()
-	if t.staged != nil || len(t.stagingIDs) > 0 {
-		t.locks.rollBack(0, func(key string) bool { return !isStagingLockKey(key) }) // The stagings end with t.
+	set, hasStaged := t.locks, t.staged != nil
+	if hasStaged || len(t.stagingIDs) > 0 {
+		t.rollBackStagings(0) // As in Close.
+		set.rollBack(0, func(key string) bool { return !isStagingLockKey(key) })
 	}
-	set := t.locks
-	t.locks, canCommit = nil, set.sharedCount == 0 && t.staged == nil
+	t.locks, canCommit = nil, set.sharedCount == 0 && !hasStaged
 	set.forgetReads()
 	return DetachedLocks{set}, canCommit
 }

@@ -130,6 +130,7 @@ func (t *Transaction) EstimateMemory() int {
 
 // Close discards the buffered writes, and releases the row locks without waiting.
 func (t *Transaction) Close() {
+	t.rollBackStagings(0) // A waiter that wakes before that finds its row still staged, and then has no queue to wait in.
 	t.locks.release()
 	t.finish()
 }

@@ -234,3 +234,22 @@ func TestChangeDoesNotExtendItsWaitForAWriterThatWaitsForIt(t *testing.T) {
 		require.Equal(t, "COMMIT", <-writer)
 	})
 }
+
+func TestVictimDiscardsItsStagedRowsBeforeItsWaitersWake(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run(`CREATE TABLE owners (id int PRIMARY KEY); INSERT INTO owners SELECT generate_series(1, 400);
+			CREATE TABLE entries (id int PRIMARY KEY, owner_id int REFERENCES owners DEFERRABLE INITIALLY DEFERRED); INSERT INTO entries SELECT id, id FROM owners`)
+		f.Network.SetDelay(func(_, _ string) time.Duration { return 200 * time.Microsecond })
+		for _, client := range []harness.Client{f.First, f.Second} {
+			client.Run("SET statement_timeout = '3s'; SET tessel.staging_threshold = 1")
+		}
+		const deleteOwners = "DELETE FROM owners WHERE id <= 200"
+		f.First.Run("BEGIN; DELETE FROM entries WHERE owner_id <= 200")
+		victim := f.Second.Send(deleteOwners)
+		require.Equal(t, harness.WaitingResult, victim.GetResult())
+		initialCount := f.SumCounters()["tessel_sql_transaction_reruns_total"]
+		f.First.Run(deleteOwners + "; ROLLBACK")
+		require.Equal(t, "error 23503", <-victim)
+		require.Equal(t, initialCount+1, f.SumCounters()["tessel_sql_transaction_reruns_total"])
+	})
+}
