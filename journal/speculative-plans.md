@@ -42,8 +42,8 @@ The new shapes all narrow an input to a superset, and leave every condition wher
 - The first version read each batch of candidates as it came, so `LIKE 'REF%'` spent its whole budget on rows before it gave up: 305 ms instead of about 100. `Candidate Keys` now counts the index entries first.
 - Every join on an equality passed the test for planning twice, which made the planning of TPC-H and TPC-DS 60% slower. Their 121 plans are the same as before, with the row counts of scale 1 and 100 and without statistics.
 - An independent test found that the bound of twice the old time did not hold, and a new failure ([K1212](bugs/K1212.md)). The budget was a whole scan although the old plan stopped at its `LIMIT` (2 ms became 110 to 170),
-  cheap expressions counted as `jsonb` (6 became 120 to 180), and each attempt of a `Retry` ran a window over another table again (46 became 200 to 330). All three now count. An abandoned attempt still reads
-  a page of index entries, which is several times the cost of a query of 2 ms. The figures below are from before these changes.
+  cheap expressions counted as `jsonb` (6 became 120 to 180), and each attempt of a `Retry` ran a window over another table again (46 became 200 to 330). All three now count. An abandoned attempt also read
+  a page of index entries, and now stops at its budget ([K1266](bugs/K1266.md)). The figures below are from before these changes.
 
 ## Figures
 

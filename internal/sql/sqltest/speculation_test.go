@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"tessel/internal/knownbug"
 )
 
 // formatPaymentRows returns an INSERT of the payments from firstID to lastID. Their values repeat with valueCount, and each column has NULLs.
@@ -252,4 +254,17 @@ func TestSpeculationYieldsToACheapPlan(t *testing.T) {
 	_, plan := countReadRows(t, subject, "SELECT id FROM payments WHERE lower(email) LIKE 'u%' ORDER BY id LIMIT 5")
 	require.Contains(t, plan, "Abandoned")
 	require.Regexp(t, `Partial Limit\n *Count: \$1\n *Actual: rows=2001\n *-> Ordered Scan on payments_lower_idx`, plan)
+}
+
+func TestWideRangeOfASmallTableIsScanned(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K1266", "rows=1500") {
+		return
+	}
+	subject := startCluster(t).withSegments
+	mustExecute(t, subject, "CREATE TABLE payments (id int PRIMARY KEY, payer int, amount int)")
+	mustExecute(t, subject, "INSERT INTO payments SELECT i, i % 100, i FROM generate_series(1, 40000) i")
+	mustExecute(t, subject, "CREATE INDEX ON payments ((amount + 1))")
+	mustExecute(t, subject, "ANALYZE")
+	_, plan := countReadRows(t, subject, "SELECT sum(payer) FROM payments WHERE amount + 1 BETWEEN 1001 AND 2500")
+	require.NotRegexp(t, `Get on payments\n.*\n *Actual: rows=\d{4}`, plan)
 }
