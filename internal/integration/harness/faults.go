@@ -25,7 +25,7 @@ func (f Fixture) AbandonStore(name string) {
 // AcceptDataLoss accepts that of each table, and of no sequence.
 func (f Fixture) AcceptDataLoss() {
 	operator := Client{f.Connect("gateway-1"), f.First.T}
-	operator.Run(operator.Run(`SELECT coalesce(string_agg(format('ALTER TABLE %I SET (accept_data_loss)', name), ';'), ';')
+	operator.Run(operator.Run(`SELECT coalesce(string_agg(format('ALTER TABLE %s SET (accept_data_loss)', name), ';'), ';')
 		FROM tessel.data_loss WHERE kind = 'table'`))
 }
 

@@ -48,6 +48,23 @@ func TestLossIsAcceptedOnlyWithValuesOfTheirTypes(t *testing.T) {
 	})
 }
 
+func TestListedNamesAcceptTheLossOfPartitionsAndOfTablesOutsidePublic(t *testing.T) {
+	const schema = `CREATE SCHEMA app; CREATE TABLE app."Cards" (id int PRIMARY KEY); CREATE TABLE app.events (id int PRIMARY KEY) PARTITION BY RANGE (id);
+		CREATE TABLE app.early PARTITION OF app.events FOR VALUES FROM (0) TO (10); CREATE TABLE late PARTITION OF app.events DEFAULT;
+		INSERT INTO app.events VALUES (1), (11)`
+	runDataLossTest(t, schema, func(t *testing.T, f harness.Fixture) {
+		_, err := f.Abandon(loseWritesOfRegion(f, "1", func() {
+			f.First.Run("CREATE ROLE clerk")
+			time.Sleep(time.Second)
+		}))
+		require.NoError(t, err)
+		f.First.RequireError("TABLE app.early", dataLoss)
+		f.AcceptDataLoss()
+		f.First.RequireResult("SELECT count(*) FROM tessel.data_loss", "0")
+		f.First.RequireResult(`SELECT count(*), (SELECT count(*) FROM app."Cards") FROM app.events`, "2|0")
+	})
+}
+
 func TestNewLabelTakesNoRowOfALostOne(t *testing.T) {
 	const schema = `CREATE TYPE status AS ENUM ('open'); CREATE TYPE tag AS ENUM ('red'); CREATE TABLE payments (id int PRIMARY KEY, states status[], label tag)`
 	changes := []string{"ALTER TYPE status ADD VALUE 'held'", "ALTER TYPE status ADD VALUE 'refunded'", "INSERT INTO payments VALUES (1, '{refunded}', 'red')"}
