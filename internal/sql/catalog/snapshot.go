@@ -28,7 +28,8 @@ type Snapshot struct {
 	size snapshotSize
 	// partitioned caches GetPartitioned, by the relation ID.
 	partitioned sync.Map
-	viewDomains viewDomainCache
+	// declaredTypes caches ListDeclaredTypes, by the view ID.
+	declaredTypes sync.Map
 	// foreignKeys caches ListForeignKeys.
 	foreignKeys foreignKeyCache
 }

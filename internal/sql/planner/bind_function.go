@@ -47,7 +47,8 @@ func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 	case name == "pg_typeof" && len(call.Args) == 1:
 		requireScalarSyntax(name, call)
 		b.values.hasFoldedType = true
-		return expr.NewConstant(types.NewString(b.values.formatTypeOf(b.bindExpression(s, call.Args[0]))), types.Text)
+		typeName := expr.NewConstant(types.NewString(b.values.formatTypeOf(b.bindExpression(s, call.Args[0]))), types.Text)
+		return b.values.declareType(typeName, DeclaredType{Type: types.RegType})
 	case slices.Contains(enumFunctions, name) && len(call.Args) == 1:
 		requireScalarSyntax(name, call)
 		b.values.hasFoldedType = true
@@ -161,7 +162,7 @@ func (b *binder) bindAggregate(s *scope, name string, node *pg.FuncCall) *expr.E
 		orderBy = []plan.SortKey{{Expr: call.Arguments[0]}} // The implicit order of DISTINCT would compare the padding.
 	}
 	call.IsDistinct, call.OrderBy, call.Filter = node.AggDistinct, orderBy, filter
-	return convertResult(b.builder.addAggregate(s, call))
+	return b.values.declareResultType(convertResult(b.builder.addAggregate(s, call)), name, arguments)
 }
 
 // bindAggregateFilter binds a FILTER clause, which may be nil, to a condition that is not volatile.

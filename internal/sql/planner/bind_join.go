@@ -38,7 +38,7 @@ func (b *binder) bindJoin(outer *scope, preceding namespace, join *pg.JoinExpr) 
 		values, _, err := b.resolver.CoerceToCommonType("JOIN/USING", leftValue, rightValue)
 		value := must(values, err)[0]
 		if keepsLeft && keepsRight {
-			value = must(b.resolver.Coalesce(values...))
+			value = b.values.declareCommonType(must(b.resolver.Coalesce(values...)), leftValue, rightValue)
 		} else if keepsRight || (!keepsLeft && value != leftValue && values[1] == rightValue) {
 			value = values[1] // An inner join prefers the column that needs no conversion.
 		}

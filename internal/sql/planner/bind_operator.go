@@ -31,7 +31,8 @@ func (b *binder) bindOperator(s *scope, node *pg.A_Expr) *expr.Expr {
 		equalities := zipFields(b.bindRow(s, node.Lexpr), b.bindRow(s, node.Rexpr), b.resolver.NotDistinct)
 		return negateIf(node.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT, expr.NewAnd(equalities...))
 	case pg.A_Expr_Kind_AEXPR_NULLIF:
-		return must(b.resolver.NullIf(b.bindExpression(s, node.Lexpr), b.bindExpression(s, node.Rexpr)))
+		value := b.bindExpression(s, node.Lexpr)
+		return b.values.declareNullIf(must(b.resolver.NullIf(value, b.bindExpression(s, node.Rexpr))), value)
 	case pg.A_Expr_Kind_AEXPR_IN:
 		return negateIf(name == "<>", b.bindInList(s, node.Lexpr, node.Rexpr.GetList().Items))
 	default:

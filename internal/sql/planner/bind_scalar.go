@@ -89,7 +89,8 @@ func (b *binder) dispatchExpression(s *scope, node *pg.Node) *expr.Expr {
 	case *pg.Node_SubLink:
 		return b.bindSharedSubquery(s, n.SubLink)
 	case *pg.Node_AArrayExpr:
-		return must(b.resolver.Array(types.Unknown, b.bindExpressions(s, n.AArrayExpr.Elements)...))
+		elements := b.bindExpressions(s, n.AArrayExpr.Elements)
+		return b.values.declareModifier(must(b.resolver.Array(types.Unknown, elements...)), elements...)
 	case *pg.Node_AIndirection:
 		return b.bindSubscript(s, n.AIndirection)
 	case *pg.Node_CollateClause:
@@ -270,7 +271,7 @@ func (b *binder) bindSubscript(s *scope, node *pg.A_Indirection) *expr.Expr {
 			if indices.IsSlice {
 				arguments = append(arguments, b.bindArrayIndex(s, indices.Lidx, 1))
 			}
-			value = must(b.resolver.Call("subscript", append(arguments, b.bindArrayIndex(s, indices.Uidx, math.MaxInt32))...))
+			value = b.values.declareModifier(must(b.resolver.Call("subscript", append(arguments, b.bindArrayIndex(s, indices.Uidx, math.MaxInt32))...)), value)
 		default:
 			fail(sqlerror.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", value.Type)
 		}

@@ -73,7 +73,7 @@ func (b *binder) bindSubquery(s *scope, link *pg.SubLink) *expr.Expr {
 		return negateIf(isAll, b.builder.deferColumn(types.Bool, deferredColumn{subquery, plan.MarkJoin, test}))
 	case pg.SubLinkType_ARRAY_SUBLINK:
 		subquery, elements := b.bindSubqueryColumns(s, link, 1)
-		return b.builder.collectArray(subquery, elements[0])
+		return b.values.declareModifier(b.builder.collectArray(subquery, elements[0]), elements[0])
 	default:
 		return b.bindScalarSubquery(s, link)
 	}

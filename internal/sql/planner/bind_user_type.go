@@ -60,7 +60,7 @@ func (vr *valueResolver) findUserType(schemaName, name string) *schema.UserType 
 // castToDomain completes a cast to declared, which need not be a domain. value has its Type.
 func (b *binder) castToDomain(s *scope, value *expr.Expr, declared *schema.UserType) *expr.Expr {
 	if !declared.IsDomain {
-		if b.values.domains[value] != nil {
+		if b.values.domains[value] != nil || b.values.declaredTypes != nil {
 			return new(*value)
 		}
 		return value

@@ -90,7 +90,8 @@ func (b *binder) bindWindowCall(s *scope, name string, node *pg.FuncCall) *expr.
 	inner := s.enterClause("another window function call", subqueries|aggregates)
 	var call plan.WindowCall
 	convertResult := func(result *expr.Expr) *expr.Expr { return result }
-	if arguments := b.bindExpressions(inner, node.Args); plan.IsAggregate(name) {
+	arguments := b.bindExpressions(inner, node.Args)
+	if plan.IsAggregate(name) {
 		call.AggregateCall, convertResult = b.values.resolveAggregate(name, arguments)
 	} else {
 		call = must(plan.ResolveWindowCall(b.resolver, name, arguments))
@@ -103,7 +104,7 @@ func (b *binder) bindWindowCall(s *scope, name string, node *pg.FuncCall) *expr.
 	}
 	operator, frame := b.bindWindow(s, definition)
 	call.Frame = frame
-	return convertResult(s.query.addWindowCall(b.builder.columns, operator, call))
+	return b.values.declareResultType(convertResult(s.query.addWindowCall(b.builder.columns, operator, call)), name, arguments)
 }
 
 // bindWindow returns the partitioning, order and frame of definition.

@@ -16,6 +16,8 @@ type valueResolver struct {
 	*environment
 	// domains has the bound expressions whose type is a domain.
 	domains map[*expr.Expr]*schema.UserType
+	// declaredTypes is nil outside ListDeclaredTypes.
+	declaredTypes map[*expr.Expr]DeclaredType
 	// hasFoldedType is set once a call has become a constant that describes a type, such as the last label of an enum.
 	hasFoldedType bool
 	// rowTable is the table of BindComputedValues, whose columns have the only user types that it knows.
@@ -55,8 +57,9 @@ func (vr *valueResolver) recordDomain(value *expr.Expr, domain *schema.UserType)
 	return value
 }
 
-// inheritDomain is recordDomain with the domain that all of sources have, if there is one.
+// inheritDomain is recordDomain with the domain that all of sources have, if there is one. It includes declareCommonType.
 func (vr *valueResolver) inheritDomain(value *expr.Expr, sources ...*expr.Expr) *expr.Expr {
+	vr.declareCommonType(value, sources...)
 	domain := vr.domains[sources[0]]
 	if domain == nil || slices.ContainsFunc(sources, func(source *expr.Expr) bool { return !domain.IsSame(vr.domains[source]) }) {
 		return value

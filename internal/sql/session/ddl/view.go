@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -84,8 +85,9 @@ func (e *Executor) replaceView(replaced catalog.Relation, view *catalog.View) er
 		return sqlerror.New(sqlerror.InvalidObjectDefinition, "view %q would depend on itself", name)
 	}
 	initialColumns, _ := e.listInitialColumns(replaced.View)
+	hasSameType := e.newTypeComparison(replaced.View, view, initialColumns)
 	for i, column := range initialColumns {
-		if i >= len(view.Columns) || view.Columns[i].Name != column.Name || view.Columns[i].Type != column.Type {
+		if i >= len(view.Columns) || view.Columns[i].Name != column.Name || !hasSameType(i) {
 			return sqlerror.New(sqlerror.InvalidTableDefinition, "cannot drop, rename or change the type of view column %q", column.Name)
 		}
 	}
@@ -105,6 +107,38 @@ func (e *Executor) replaceView(replaced catalog.Relation, view *catalog.View) er
 		}
 	}
 	return nil
+}
+
+// newTypeComparison returns whether the column at index has the same type in changed as in initial, a view from before the
+// statement with initialColumns. The modifiers may differ if they do not in PostgreSQL.
+func (e *Executor) newTypeComparison(initial, changed *catalog.View, initialColumns []catalog.ViewColumn) func(index int) bool {
+	listDeclaredTypes := sync.OnceValues(func() (initialTypes, changedTypes []planner.DeclaredType) {
+		// A query that does not bind has no types.
+		initialTypes, _ = planner.ListDeclaredTypes(e.InitialCatalog, initial.Query)
+		changedTypes, _ = planner.ListDeclaredTypes(e.StoredCatalog, changed.Query)
+		return initialTypes, changedTypes
+	})
+	return func(index int) bool {
+		if changed.Columns[index].Type == initialColumns[index].Type {
+			return true
+		}
+		initialTypes, changedTypes := listDeclaredTypes()
+		return index < min(len(initialTypes), len(changedTypes)) && initialTypes[index].IsSame(changedTypes[index])
+	}
+}
+
+// hasSameColumns compares rebuilt with initial, which has initialColumns.
+func (e *Executor) hasSameColumns(initial, rebuilt *catalog.View, initialColumns []catalog.ViewColumn) bool {
+	if len(rebuilt.Columns) != len(initialColumns) {
+		return false
+	}
+	hasSameType := e.newTypeComparison(initial, rebuilt, initialColumns)
+	for i, column := range initialColumns {
+		if rebuilt.Columns[i].Name != column.Name || rebuilt.Columns[i].QueryName != column.QueryName || !hasSameType(i) {
+			return false
+		}
+	}
+	return true
 }
 
 // selectLeadingColumns returns a query for the first columnCount columns of query.
@@ -163,7 +197,7 @@ func (e *Executor) rebuildDependentViews(changed *catalog.Relation, cascade, nee
 		switch {
 		case !wasUsable && e.keepsUsedColumns(relation.View, changed):
 			continue
-		case err == nil && slices.Equal(rebuilt.Columns, initialColumns) &&
+		case err == nil && e.hasSameColumns(relation.View, rebuilt, initialColumns) &&
 			(!needsSameUsedColumns || slices.Equal(rebuilt.UsedColumns, relation.View.UsedColumns)):
 			dependent := *relation
 			dependent.View = rebuilt

@@ -200,7 +200,7 @@ func countAttributes(described class) int {
 }
 
 func describeAttributes(state State, described class) (rows []row) {
-	for _, column := range listColumnsWithDomains(state, described) {
+	for _, column := range listDeclaredColumns(state, described) {
 		// The numbers have no gaps, on which pg_dump relies.
 		for number := len(rows) + 1; number < int(column.ID); number++ {
 			rows = append(rows, row{

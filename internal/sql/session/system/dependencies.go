@@ -67,6 +67,8 @@ func (l *dependencyList) addNames(dependent objectAddress) func([]planner.Qualif
 		for _, name := range names {
 			if referenced := l.state.Snapshot().Lookup(name.Schema, name.Name); referenced != nil {
 				l.add(dependent, getAddress(referenced), normalDependency)
+			} else if oid, err := resolveRelationName(l.state, formatQualifiedName(name.Schema, name.Name)); err == nil && findOwner(l.state, oid) != nil {
+				l.add(dependent, objectAddress{catalogName: "pg_class", oid: oid}, normalDependency) // It is an index.
 			}
 		}
 	}
@@ -80,7 +82,7 @@ func (l *dependencyList) addRelation(relation *catalog.Relation, all []*catalog.
 	if table := ddl.GetDefiningTable(relation); table != nil {
 		columns = table.Columns
 	} else if relation.View != nil {
-		columns = listColumnsWithDomains(l.state, describeRelation(l.state, relation)[0])
+		columns = listDeclaredColumns(l.state, describeRelation(l.state, relation)[0])
 	}
 	for _, column := range columns {
 		if used := findUserType(l.state, getColumnTypeOID(l.state, column)); used != nil {

@@ -39,24 +39,18 @@ func getColumnTypeOID(state State, column schema.Column) int64 {
 	return state.Snapshot().GetTypeOID(column.Type)
 }
 
-// listColumnsWithDomains plans the query of a view, which stores only the base types of its columns.
-func listColumnsWithDomains(state State, described class) []schema.Column {
+// listDeclaredColumns binds the query of a view, which stores only the types in which its columns are computed.
+func listDeclaredColumns(state State, described class) []schema.Column {
 	if described.kind != "v" || described.relation == nil {
 		return described.columns
 	}
+	declaredTypes, err := state.Snapshot().ListDeclaredTypes(described.relation, state.Names())
+	if err != nil {
+		return described.columns // The query no longer binds.
+	}
 	columns := slices.Clone(described.columns)
-	domains := state.Snapshot().GetViewDomains(described.relation, func() (domains []*schema.UserType) {
-		if query, err := parser.ParseQuery(described.relation.View.Query); err == nil {
-			if planned, err := planner.PlanStored(state.Names(), query); err == nil {
-				for _, column := range planned.Columns {
-					domains = append(domains, column.Domain)
-				}
-			}
-		}
-		return domains
-	})
-	for i := range min(len(columns), len(domains)) {
-		columns[i].Domain = domains[i]
+	for i := range min(len(columns), len(declaredTypes)) {
+		columns[i].Type, columns[i].Domain = declaredTypes[i].Type, declaredTypes[i].Domain
 	}
 	return columns
 }
