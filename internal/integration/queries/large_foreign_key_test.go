@@ -57,8 +57,8 @@ func TestStagedChangesWithForeignKeysEqualBufferedOnes(t *testing.T) {
 			archivePayments, "DELETE FROM entries WHERE id > 100", archivePayments,
 		},
 		"upsert": {
-			"INSERT INTO payments SELECT i % 3000, 0 FROM generate_series(1, 3001) i ON CONFLICT (id) DO UPDATE SET amount = 1",
-			"INSERT INTO payments SELECT i % 3000, i FROM generate_series(1, 3001) i ON CONFLICT (id) DO UPDATE SET amount = 1 WHERE excluded.amount > 1",
+			"INSERT INTO payments SELECT i % 4500, 0 FROM generate_series(1, 4501) i ON CONFLICT (id) DO UPDATE SET amount = 1",
+			"INSERT INTO payments SELECT i % 4500, i FROM generate_series(1, 4501) i ON CONFLICT (id) DO UPDATE SET amount = 1 WHERE excluded.amount > 1",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
