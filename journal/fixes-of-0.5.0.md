@@ -51,14 +51,16 @@ Pipelined payments are 4% to 13% slower in each pair. Before the fixes 0.5.0 had
 
 ## Leads without a case
 
-Wrong answers or lost data, by reading:
+Wrong answers or lost data, by reading. All have been examined since:
 
-- `verify --repair` of the catalog's region from a source that lacks schema changes marks no table, so nothing validates the rows.
-- After a lost `ADD VALUE`, another label that is added before the acceptance takes the lost label's rows.
-- If meta is silent, 40003 comes after 15 s without the oracle's confirmation. A read is then not final if meta returns with clocks that lag by 13 s.
-- A staged prewrite that is delayed beyond the retention may add an entry that wins a merge ([K1104](bugs/K1104.md)).
-- A subscription misses two column names that the publisher swaps (seen once).
-- A whole restore brings a partition policy, which at once drops the partitions that have expired since (seen once).
+| Lead | Result |
+| --- | --- |
+| `verify --repair` of the catalog's region marks no table | Reproduced and fixed: [K1312](bugs/K1312.md) |
+| A new label takes the rows of a lost one | Reproduced and fixed: [K1313](bugs/K1313.md) |
+| A read after 40003 is not final if meta returns with lagging clocks | The low timestamp was reproduced, and is fixed: [K1315](bugs/K1315.md) |
+| A delayed staged prewrite adds an entry that wins a merge | Ruled out while the index build keeps its hold: [K1104](bugs/K1104.md) |
+| A subscription misses two exchanged column names | Reproduced and fixed: [K1311](bugs/K1311.md) |
+| A restored partition policy drops restored partitions | Reproduced and fixed: [K1314](bugs/K1314.md) |
 
 Hangs, memory and speed:
 

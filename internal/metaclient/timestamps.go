@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tessel/internal/protocol"
+	"tessel/internal/timeutil"
 )
 
 // With one request in flight, a caller would wait for one and a half round trips on average. More
@@ -60,6 +61,9 @@ type timestampBatcher struct {
 	highest atomic.Uint64
 	// clock is nil before the first response.
 	clock atomic.Pointer[clockState]
+	// beforeUse is nil, or the argument of SetBeforeTimestampUse.
+	beforeUse atomic.Pointer[func()]
+	lostTime  lostTimeDetector
 	// staleRead is the timestamp that stale reads share until it is too old for one of them.
 	staleRead atomic.Pointer[recentTimestamp]
 
@@ -245,6 +249,9 @@ func (b *timestampBatcher) endRequest(response *protocol.GetTimestampsResponse, 
 	b.wakeSenderIfDue()
 }
 
+// SetBeforeTimestampUse has call run between the arrival of timestamps and their return to any caller.
+func (c *Client) SetBeforeTimestampUse(call func()) { c.timestamps.beforeUse.Store(&call) }
+
 func (c *Client) sendTimestampBatches(requester *timestampRequester) {
 	for {
 		select {
@@ -255,8 +262,16 @@ func (c *Client) sendTimestampBatches(requester *timestampRequester) {
 		batch, spareCount := c.timestamps.takePendingBatch()
 		requestTime := time.Now()
 		response, err := requester.request(batch.count+spareCount, batch.creationTime)
+		for err == nil && !c.timestamps.lostTime.accept(protocol.Timestamp(response.FirstTimestamp), time.Now()) {
+			timeutil.Sleep(c.ctx, lostTimePollInterval)
+			requestTime = time.Now()
+			response, err = requester.request(batch.count+spareCount, requestTime)
+		}
 		if err == nil {
 			err = c.fetchAbandonmentLog(response.AbandonmentEpoch)
+		}
+		if beforeUse := c.timestamps.beforeUse.Load(); beforeUse != nil {
+			(*beforeUse)()
 		}
 		batch.first, batch.err = protocol.Timestamp(response.GetFirstTimestamp()), err
 		c.timestamps.endRequest(response, batch.count+spareCount, requestTime)

@@ -77,6 +77,27 @@ func TestHistoryDoesNotDependOnTheProgressOfAStaging(t *testing.T) {
 	require.Equal(t, []testRow{{"n", 1}}, s.readAll(15))
 }
 
+// After an index build, each key that it has skipped has a later version. A new entry would count as rolled back, also in a merge.
+func TestDelayedPartialPrewriteAddsNoStaging(t *testing.T) {
+	s, builder, row := openSplitStore(t), newTransaction(31, "a"), mvcc.Mutation{Key: keys.Key("n"), Kind: mvcc.KindDelete}
+	requireNoStaging := func() {
+		entry := s.newPut("n", 2)
+		entry.MustNotExist, entry.ReadTS = true, 20
+		command := newPrewrite(builder, entry)
+		command.GetPrewrite().StagedRun, command.GetPrewrite().IsPartial = &protocol.StagedRun{StagingId: uint64(builder.StartTS)}, true
+		require.Len(t, s.apply(entry.Key, command).Failures, 1)
+		require.False(t, s.engine.HasLocks(s.regions[1].descriptor.ID(), builder.StartTS))
+	}
+	s.write(25, row)
+	requireNoStaging()
+	commands := s.listGarbage(row.Key, mvcc.Collection{SafePoint: 26})
+	require.NotEmpty(t, commands)
+	for _, command := range commands {
+		s.apply(row.Key, command)
+	}
+	requireNoStaging()
+}
+
 func TestStagedRowIsAVersionFromItsCommit(t *testing.T) {
 	s, importer := openSplitStore(t), newTransaction(31, "a")
 	hasVersion := func(afterTS, readTS timestamp) bool {

@@ -31,6 +31,9 @@ type connection struct {
 	output   output
 	session  *session.Session
 
+	// rawSocket is socket without TLS.
+	rawSocket net.Conn
+
 	// messageMemory holds the last message.
 	messageMemory admission.MemoryAccount
 
@@ -57,7 +60,7 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	c := &connection{server: s, reader: newSocketReader(cancel)}
+	c := &connection{server: s, rawSocket: socket, reader: newSocketReader(cancel)}
 	c.useSocket(socket)
 	// With TLS, this sends close_notify, without which libpq reports that a cancel request has failed.
 	defer func() { _ = c.socket.Close() }()

@@ -42,6 +42,7 @@ type Server struct {
 	socketCount    atomic.Int64
 	// isDraining makes each connection end between two transactions.
 	isDraining atomic.Bool
+	stalls     stallDetector
 
 	mu sync.Mutex
 	// connections holds the connections that completed startup, by process ID. Guarded by mu.
@@ -74,6 +75,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, shutdown Shut
 		}
 		_ = listener.Close()
 	})
+	handlers.Go(func() { s.detectStalls(ctx) })
 	for {
 		// The end of ctx closes every connection, which releases its permit.
 		s.startupPermits <- struct{}{}

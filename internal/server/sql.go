@@ -113,5 +113,7 @@ func (n *node) serveSQL(ctx context.Context, router *routing.Router, peerServer 
 	})
 	defer stopSubscriptions()
 	defer fragments.Drain(ctx)
-	return pgwire.NewServer(engine, config.Credentials, config.Logger).Serve(ctx, n.listener, pgwire.Shutdown{Start: stopping, Delay: config.ShutdownDelay})
+	sqlServer := pgwire.NewServer(engine, config.Credentials, config.Logger)
+	n.meta.SetBeforeTimestampUse(sqlServer.EndSessionsClosedDuringStall)
+	return sqlServer.Serve(ctx, n.listener, pgwire.Shutdown{Start: stopping, Delay: config.ShutdownDelay})
 }

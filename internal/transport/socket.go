@@ -53,6 +53,9 @@ func wrapSocket(conn net.Conn, err error) (net.Conn, error) {
 	return s, nil
 }
 
+// SyscallConn implements syscall.Conn.
+func (s *socket) SyscallConn() (syscall.RawConn, error) { return s.raw, nil }
+
 func (s *socket) SetReadDeadline(deadline time.Time) error {
 	return s.reading.deadline.request(deadline)
 }

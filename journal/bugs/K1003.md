@@ -16,6 +16,6 @@ Status: fixed
   - A rollback of a decision that is canceled before its first command: in an overload nearly every decision has such a member.
 - **Limits:**
   - The gateway cannot delay a client that has closed its connection, and a dead gateway delays nobody. A read is then final once the session has ended, or the limit has passed.
-  - If the oracle is silent, the gateway waits until the limit is 15 s old. That is wrong only if the meta group was down for all that time and its clocks then lag its timestamps by 13 s.
+  - If the oracle is silent, the gateway waits until the limit is 15 s old. [K1315](K1315.md) covers a meta group whose clocks then lag.
 - **Cost:** 40003 comes up to 2 s after the commit's timestamp instead of 1 s after the cancellation. A member's claim takes a mutex instead of an atomic operation.
 - **Test:** `TestReadAfterACanceledCommitIsFinal` and `TestCanceledMemberIsNotSentAgainAndFailsAlone` in `internal/txn`, `TestReadAfterAnInterruptedCommitIsFinal` in `internal/integration/isolation`, and `TestUnknownOutcomeModel`. The history workload now reads its marker after each 40003, and half of the simulation's seeds cancel slow commits. With that, `TestReadsAfterUnknownOutcomesAreFinal` fails without the fix.

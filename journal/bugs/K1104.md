@@ -13,5 +13,6 @@ Status: fixed
   - Refusing to merge a region with a pending staging. The left region takes writes between that check and the merge.
   - Not raising the horizon after any change of an epoch. A large cluster has one in most rounds.
 - **Cost:** A key and two numbers for each region in a round's responses. Outcomes stay for another round if a region with a newly expired staging splits, merges or moves during a round. Neither was measured.
-- **Not examined:** A staged prewrite that is delayed for longer than the retention can add an entry to a region that has none and has never collected, if the retry of that prewrite has skipped all its rows there.
+- **Ruled out:** That a staged prewrite which is delayed beyond the retention adds an entry to a region without one. A region that has forgotten the entry has a safe point that refuses the prewrite. Only an index build skips rows, and so can leave a region without an entry.
+  It holds the safe point until each skipped key has a later version, from a writer or its own repair. The duplicate then skips them all again, also once those versions are collected, and adds no entry (`TestDelayedPartialPrewriteAddsNoStaging` in `internal/mvcc`). The argument does not cover a build whose gateway loses its hold between a chunk and that repair.
 - **Test:** `TestOutcomeOutlastsAStagingThatIsCopiedDuringARound` in `internal/store`, and `TestHorizonDependsOnTheEpochsOfAcceptedRegions` in `internal/meta`

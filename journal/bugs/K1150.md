@@ -8,5 +8,6 @@ Status: fixed
 - **Fix:** The log records whether each statement could defer. A rerun starts to defer at the first one that could, and no savepoint follows that one.
 - **Rejected:** Removing `confirmEarlierWrites` corrects only the duplicate key. A rerun after 55P03 or 57014 would wait for the timeout again.
 - **Cost:** Such a rerun locks the rows of the earlier writes again, as its first attempt did. Not timed.
-- **Remaining:** If a timeout or cancellation ends a pipeline, the tags of its deferred statements are unverified. Those statements follow the last savepoint, so their writes can neither be read nor commit.
-- **Test:** `TestRerunChecksTheWritesBeforeASavepoint` in `internal/integration/isolation`.
+- **Second fix:** If a timeout or cancellation ended a pipeline, the tags of its deferred statements stayed unverified: `UPDATE 1` for a missing row. The error now replaces the first such response, and the later ones are discarded, as if that statement had failed. If the `COMMIT` had failed, the block stays open and failed. 40003 is not moved, because a commit verifies the tags.
+  A rerun that verifies them was rejected, since it would run past the timeout. The cost is that such an error may name an earlier statement than the one that waited.
+- **Test:** `TestRerunChecksTheWritesBeforeASavepoint` and `TestFailedPipelineReportsNoUnverifiedTag` in `internal/integration/isolation`.

@@ -118,3 +118,27 @@ func TestRerunRepeatsTheValueThatCurrvalHasReturned(t *testing.T) {
 		}
 	})
 }
+
+// K1150: the first write changes no row, which only the commit would have found.
+func TestFailedPipelineReportsNoUnverifiedTag(t *testing.T) {
+	const firstWrite = "UPDATE accounts SET balance = balance + 1 WHERE id = 77"
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		requireFailure := func(secondWrite string) {
+			for range 2 { // Only a statement with a cached plan shares its call of Execute with the COMMIT.
+				responses := f.First.ListResponses("BEGIN", firstWrite, secondWrite, "COMMIT", &pgproto3.Sync{})
+				require.NotContains(t, responses[:min(2, len(responses))], "UPDATE 1", secondWrite)
+				require.Regexp(t, "^error (55P03|57014)", responses[len(responses)-1])
+				f.First.RequireError("SELECT", sqlerror.InFailedSQLTransaction)
+				f.First.Run("ROLLBACK")
+			}
+		}
+		f.Second.Run("BEGIN; SELECT FROM accounts WHERE id = 3 FOR UPDATE")
+		for _, setting := range []string{"lock_timeout = '2s'", "statement_timeout = '2s'"} {
+			f.First.Run("RESET ALL; SET " + setting)
+			requireFailure("UPDATE accounts SET balance = 0 WHERE id >= 3")
+		}
+		f.First.Run("SET statement_timeout = '500ms'")
+		f.Network.Partition([]string{"gateway-1"}, f.ListNames("store"))
+		requireFailure("UPDATE accounts SET balance = balance + 1 WHERE id = 2")
+	})
+}

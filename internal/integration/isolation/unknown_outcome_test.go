@@ -2,7 +2,9 @@ package isolation_test
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +13,7 @@ import (
 
 	"tessel/internal/integration/harness"
 	"tessel/internal/knownbug"
+	"tessel/internal/protocol"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 	"tessel/internal/timeouts"
@@ -94,5 +97,25 @@ func TestReadAfterAnInterruptedCommitIsFinal(t *testing.T) {
 			countSessions := fmt.Sprint("SELECT count(*) FROM pg_stat_activity WHERE pid = ", f.First.PgConn().PID())
 			f.WaitUntil("the session has ended", func() bool { return f.Second.Run(countSessions) == "0" })
 		})
+	})
+}
+
+// K1315: a commit that was sent just before the outage may be applied with any timestamp up to its limit.
+func TestReadAfterAnOutageOfMetaIsAboveEachEarlierLimit(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var offset atomic.Int64
+		f := harness.StartFixture(t, testcluster.Options{MetaCount: 1, GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) }})
+		f.First.Run(harness.AccountsSchema)
+		f.First.Run(insertAccountSQL)
+		limitTS := protocol.Timestamp(f.First.ShowLastCommitTS()).Add(timeouts.CommitCheckValidity)
+		f.Crash("meta-1")
+		offset.Store(int64(-time.Minute))
+		time.Sleep(timeouts.MetaUnavailableTimeout)
+		f.Restart("meta-1")
+		f.Second.Run(countAccountsSQL)
+		readTS, err := strconv.ParseUint(f.Second.Run("SHOW tessel.last_read_timestamp"), 10, 64)
+		require.NoError(t, err)
+		require.Greater(t, protocol.Timestamp(readTS), limitTS)
 	})
 }

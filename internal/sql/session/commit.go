@@ -19,7 +19,7 @@ import (
 	"tessel/internal/txn"
 )
 
-// commit ends the transaction, except when a rerun fails in a statement whose result is unsent.
+// commit ends the transaction, except when a rerun fails in a statement whose result is unsent, or a failure leaves such a result unverified.
 // The client then sees that statement fail, and the COMMIT as skipped.
 func (s *Session) commit(ctx context.Context) error {
 	t := &s.transaction
@@ -31,6 +31,9 @@ func (s *Session) commit(ctx context.Context) error {
 	s.closePortals()
 	hasStatementFailed, err := s.commitWithReruns(ctx)
 	if hasStatementFailed {
+		return err
+	} else if t.withdrawUncheckedResults(ctx, err) {
+		t.block.DropSavepoints() // The failed commit has ended what they would return to.
 		return err
 	}
 	snapshot, loadedIDs, lossCheck := t.snapshot, t.loadedIDs, t.lossCheck

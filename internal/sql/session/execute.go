@@ -125,6 +125,7 @@ func (s *Session) executeRequest(ctx context.Context, pipeline []Request, isFina
 	defer s.recordExecution(portal.prepared.statement.tracked, s.publishStatement(portal.prepared.statement), &err)
 	defer s.finishStatement(ctx, &err)
 	defer s.finishAdvisoryStatement(ctx, &err)
+	defer func() { s.transaction.withdrawUncheckedResults(ctx, err) }()
 	if err := ctx.Err(); err != nil {
 		return err
 	}

@@ -1,18 +1,21 @@
 package session
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"unsafe"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tessel/internal/clustererror"
 	"tessel/internal/protocol"
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/sql/tablelock"
+	"tessel/internal/txn"
 )
 
 // loggedStatement is what a rerun needs to repeat a statement, and to tell whether the client could notice.
@@ -35,6 +38,8 @@ type outcome struct {
 	plan *cachedPlan
 	// mayDefer is set if the statement's first attempt could leave checks to the commit. No savepoint follows such a statement.
 	mayDefer bool
+	// isUnchecked is set if its command tag, or an earlier one, assumes what only the commit verifies.
+	isUnchecked bool
 	// earlyReadTS is 0, or the timestamp of a query for keepEarlyQuery.
 	earlyReadTS protocol.Timestamp
 	// earlyCatalog is the catalog of that query.
@@ -87,7 +92,7 @@ func (t *transaction) logStatement(inputs call, x *execution, tag CommandTag) {
 	if t.snapshot == nil || t.log.IsRerunForbidden() {
 		return
 	}
-	inputs.executed = x.executed
+	inputs.executed, x.isUnchecked = x.executed, t.buffer.HasUncheckedWrites
 	sizeBytes := objectBytes + measureDatums(inputs.parameters) + int64(cap(x.drawnValues))*int64(unsafe.Sizeof(drawnRange{}))
 	if statement, entries := inputs.prepared.statement, t.log.ListEntries(); statement.holderCount.Load() == 0 &&
 		(len(entries) == 0 || entries[len(entries)-1].Statement.prepared.statement != statement) {
@@ -97,6 +102,22 @@ func (t *transaction) logStatement(inputs call, x *execution, tag CommandTag) {
 		Statement: loggedStatement{inputs, x.outcome, x.writer, tag}, Response: x.writer,
 		HasRows: x.hasRows, HasDigest: x.digest.isComplete, PromisesSnapshot: promisesSnapshot(inputs.settings.Isolation),
 	}, sizeBytes)
+}
+
+// withdrawUncheckedResults makes err, which ends the pipeline, the response of the first statement whose command tag nothing has verified.
+// It leaves the responses alone if a rerun has verified them, or if the commit may have.
+func (t *transaction) withdrawUncheckedResults(ctx context.Context, err error) (isWithdrawn bool) {
+	if err == nil || mayHideEarlierFailure(ctx, err) || clustererror.HasType[*txn.UnknownOutcomeError](err) {
+		return false
+	}
+	for _, entry := range t.log.ListEntries() {
+		if writer := entry.Statement.writer; entry.Statement.isUnchecked && !writer.IsSent() {
+			writer.Reset()
+			writer.DiscardFollowing()
+			return true
+		}
+	}
+	return false
 }
 
 // promisesSnapshot reports whether the client may rely on the time of its first statement.

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package pgwire
+
+import "net"
+
+func isClosedByPeer(net.Conn) bool { return false }
