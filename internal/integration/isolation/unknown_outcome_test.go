@@ -105,14 +105,16 @@ func TestReadAfterAnOutageOfMetaIsAboveEachEarlierLimit(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var offset atomic.Int64
-		f := harness.StartFixture(t, testcluster.Options{MetaCount: 1, GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) }})
+		f := harness.StartFixture(t, testcluster.Options{MetaCount: 3, GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) }})
 		f.First.Run(harness.AccountsSchema)
 		f.First.Run(insertAccountSQL)
 		limitTS := protocol.Timestamp(f.First.ShowLastCommitTS()).Add(timeouts.CommitCheckValidity)
-		f.Crash("meta-1")
+		for _, name := range f.ListNames("meta") {
+			f.Isolate(name)
+		}
 		offset.Store(int64(-time.Minute))
 		time.Sleep(timeouts.MetaUnavailableTimeout)
-		f.Restart("meta-1")
+		f.Network.Heal()
 		f.Second.Run(countAccountsSQL)
 		readTS, err := strconv.ParseUint(f.Second.Run("SHOW tessel.last_read_timestamp"), 10, 64)
 		require.NoError(t, err)
