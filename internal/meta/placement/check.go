@@ -94,8 +94,10 @@ func (r *region) isHealthy() bool {
 func (r *region) isDisputed() bool { return r.Region.Route.Region.IsDisputed }
 
 // isIdle reports whether an optional operator may start on the region.
-func (r *region) isIdle(now time.Time) bool {
-	return r.operator == nil && !r.retryTime.After(now) && r.leader != nil && r.isHealthy()
+func (r *region) isIdle(now time.Time) bool { return r.isUnoccupied(now) && r.isHealthy() }
+
+func (r *region) isUnoccupied(now time.Time) bool {
+	return r.operator == nil && !r.retryTime.After(now) && r.leader != nil
 }
 
 func countStores(stores []*store, isCounted func(*store) bool) int {

@@ -51,10 +51,10 @@ func (s *Scheduler) startEndMoves(now time.Time) {
 	for _, move := range s.endMoves {
 		end := s.findRegion(s.table.Find(move.key))
 		isUnavailable := func(member *store) bool {
-			return !member.isLive() || member.IsDiskFull
+			return !member.isLive() && !s.isAbsent(member) || member.IsDiskFull
 		}
 		// Its leader is not known yet. The first step of the move finds it.
-		if end == nil || end == move.parent || end.operator != nil || !end.isHealthy() || slices.ContainsFunc(move.stores, isUnavailable) {
+		if end == nil || end == move.parent || end.operator != nil || !s.isHealthyForLoad(end) || slices.ContainsFunc(move.stores, isUnavailable) {
 			continue
 		}
 		if heat := s.hotRegions[move.parent]; heat != nil && !s.isHot(end) {

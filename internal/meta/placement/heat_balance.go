@@ -103,12 +103,17 @@ func compareStores(a, b *store) int {
 	return cmp.Or(cmp.Compare(a.machine.getUtilization(0), b.machine.getUtilization(0)), cmp.Compare(a.ID, b.ID))
 }
 
-// selectLeastLoadedLeader passes over the stores that are only to follow, if there is another.
+// selectLeastLoadedLeader prefers the live stores, and then those that are meant to lead.
 func selectLeastLoadedLeader(stores []*store) *store {
-	if leaders := slices.DeleteFunc(slices.Clone(stores), func(candidate *store) bool { return candidate.isFollowerOnly }); len(leaders) > 0 {
-		stores = leaders
+	getRank := func(candidate *store) int {
+		if !candidate.isLive() {
+			return 2
+		} else if !candidate.isMeantToLead(stores) {
+			return 1
+		}
+		return 0
 	}
-	return slices.MinFunc(stores, compareStores)
+	return slices.MinFunc(stores, func(a, b *store) int { return cmp.Or(cmp.Compare(getRank(a), getRank(b)), compareStores(a, b)) })
 }
 
 func getMeanUtilization(stores []*store, addedLoad int) int {
@@ -149,7 +154,7 @@ func (p *heatPass) reduceLoad(source *machine, regions []*region) {
 }
 
 func (p *heatPass) isChangeable(hot *region) bool {
-	return hot.isIdle(p.now) && p.scheduler.hotRegions[hot].isCurrent
+	return p.scheduler.isIdleForLoad(hot, p.now) && p.scheduler.hotRegions[hot].isCurrent
 }
 
 // trySplit starts a split into up to pieceCount parts of about equal load.
@@ -173,7 +178,7 @@ func (p *heatPass) tryTransfer(hot *region, source *machine) (isStarted bool) {
 func (p *heatPass) tryMove(hot *region, source *machine) (isStarted bool) {
 	isOnSource := func(store *store) bool { return store.machine == source }
 	tryCopyset := func(members *copyset, kept []*store) bool {
-		stores := addLeastLoadedStores(kept, slices.DeleteFunc(slices.Clone(members.listStores()), isOnSource), len(hot.stores))
+		stores := addLeastLoadedStores(kept, slices.DeleteFunc(p.scheduler.listLoadStores(members, hot), isOnSource), len(hot.stores))
 		if len(stores) != len(hot.stores) || sumConflicts(stores) > sumConflicts(hot.stores) {
 			return false
 		}
@@ -202,7 +207,7 @@ func (p *heatPass) findLeastLoadedCopyset(addedLoad int) (best *copyset) {
 			}
 		}
 		utilization := getMeanUtilization(candidate.stores, addedLoad) + int(busyShare*busyMachineLoad)
-		if utilization < bestUtilization && candidate.acceptsRegions() {
+		if utilization < bestUtilization && p.scheduler.acceptsLoad(candidate) {
 			best, bestUtilization = candidate, utilization
 		}
 	}
@@ -216,7 +221,7 @@ func (p *heatPass) moveFilledRegion(source *store) {
 	for candidate := range source.iterateRegions(leaderLoad, allTables) {
 		age := p.now.Sub(candidate.spanChangeTime)
 		isFilled := candidate.SizeBytes > s.regionSizeBytes/mergeSizeDivisor && age >= loadReportLifetime && age < dedicationTime && !s.isHot(candidate)
-		if isFilled && candidate.isIdle(p.now) && (filled == nil || candidate.SizeBytes > filled.SizeBytes) {
+		if isFilled && s.isIdleForLoad(candidate, p.now) && (filled == nil || candidate.SizeBytes > filled.SizeBytes) {
 			filled = candidate
 		}
 	}
@@ -224,9 +229,9 @@ func (p *heatPass) moveFilledRegion(source *store) {
 		return
 	}
 	target := s.selectLightestCopyset(filled.table, func(candidate *copyset) bool {
-		return candidate.acceptsRegions() && !slices.ContainsFunc(candidate.stores, p.isOverloaded) && !candidate.isPausingMoves(false, p.now)
+		return s.acceptsLoad(candidate) && !slices.ContainsFunc(candidate.stores, p.isOverloaded) && !candidate.isPausingMoves(false, p.now)
 	})
-	if stores := selectStores(target.listStores(), filled.table); len(stores) == len(filled.stores) && sumConflicts(stores) <= sumConflicts(filled.stores) {
+	if stores := selectStores(s.listLoadStores(target, filled), filled.table); len(stores) == len(filled.stores) && sumConflicts(stores) <= sumConflicts(filled.stores) {
 		s.tryStartColdMove(newOperator(PurposeMoveFilled, newTarget(filled, stores)), p.now)
 	}
 }

@@ -76,6 +76,13 @@ func (c *copyset) findSoleLeader() *store {
 	return nil
 }
 
+// isMeantToLead reports whether the store may lead a region on stores. A substitute leads only the regions of its own triple.
+func (s *store) isMeantToLead(stores []*store) bool {
+	return !s.isFollowerOnly && !slices.ContainsFunc(stores, func(member *store) bool {
+		return member.copyset != nil && member.copyset.substitute == s && member.copyset == findHomeCopyset(stores)
+	})
+}
+
 func (s *store) acceptsLeaders() bool {
 	return !s.isSlow && !s.machine.isUnreachable && !s.IsCatchingUp && !s.heartbeatTime.Before(s.deposition.end)
 }

@@ -50,7 +50,7 @@ type machine struct {
 	// meanBusyShare follows busyShare, as of meanTime. expectedChange is what the recently shed regions may yet add to it.
 	meanBusyShare, expectedChange float64
 	meanTime                      time.Time
-	// isLeading tells whether any of its stores is to lead regions, as of the last sheddingPass.
+	// isLeading tells whether commits wait for any of its stores, as of the last sheddingPass.
 	isLeading bool
 	// hasShed is set until sheddingHoldEnd, once regions have left because the machine lacked CPU time.
 	hasShed         bool

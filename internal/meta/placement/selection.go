@@ -100,7 +100,7 @@ func selectLeader(region *region, stores []*store, table keys.TableID) *store {
 		switch {
 		case candidate.isSlow || candidate.isLastChoice || candidate.machine.isUnreachable:
 			return 2
-		case candidate.isFollowerOnly:
+		case !candidate.isMeantToLead(stores):
 			return 1
 		default:
 			return 0

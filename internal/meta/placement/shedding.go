@@ -85,9 +85,9 @@ func (c *copyset) findBusiestMachine() *machine {
 	}).machine
 }
 
-// isMeasured reports whether the triple is complete, and the busy shares of its machines are known and include no recovery.
+// isMeasured reports whether the busy shares of the triple's machines are known and include no recovery.
 func (c *copyset) isMeasured() bool {
-	return len(c.stores) == ReplicaCount && !slices.ContainsFunc(c.stores, func(member *store) bool { return member.machine.busyShare == 0 || member.IsCatchingUp })
+	return !slices.ContainsFunc(c.stores, func(member *store) bool { return member.machine.busyShare == 0 || member.IsCatchingUp })
 }
 
 func (c *copyset) isSettling(now time.Time) bool {
@@ -115,7 +115,8 @@ func (s *Scheduler) newSheddingPass(now time.Time) *sheddingPass {
 		known.isLeading = false
 	}
 	for _, member := range s.stores {
-		member.machine.isLeading = member.machine.isLeading || !member.isFollowerOnly
+		// A commit waits for the follower of a pair.
+		member.machine.isLeading = member.machine.isLeading || !member.isFollowerOnly || member.copyset != nil && len(member.copyset.stores) < ReplicaCount && member.copyset.substitute == nil
 	}
 	var busyShares []float64
 	var tripleLoads, machineLoads []int
@@ -124,9 +125,10 @@ func (s *Scheduler) newSheddingPass(now time.Time) *sheddingPass {
 		for _, member := range triple.stores {
 			pass.machineLoads[member.machine] += load
 		}
-		if len(triple.stores) == ReplicaCount {
-			busyShares, tripleLoads = append(busyShares, triple.findBusiestMachine().getEffectiveBusyShare()), append(tripleLoads, load)
+		if len(triple.stores) != ReplicaCount && !s.isServingPair(triple) {
+			continue
 		}
+		busyShares, tripleLoads = append(busyShares, triple.findBusiestMachine().getEffectiveBusyShare()), append(tripleLoads, load)
 		if triple.isMeasured() {
 			pass.triples = append(pass.triples, triple)
 		}
@@ -222,7 +224,8 @@ func (p *sheddingPass) listMovableRegions(triple *copyset) (movable []sampledReg
 			sizeBytes = smallRegionSizeBytes
 		}
 		yield := float64(load) * maxAmortizationTime.Seconds() / (moveLoad * (1 + float64(sizeBytes)/moveLoadBytes))
-		if yield >= 1 && candidate.isIdle(p.now) && !candidate.pinEnd.After(p.now) && isInOneCopyset(candidate.stores) {
+		if yield >= 1 && p.scheduler.isIdleForLoad(candidate, p.now) && !candidate.pinEnd.After(p.now) &&
+			countStores(candidate.stores, func(member *store) bool { return member.copyset == triple }) == len(triple.stores) {
 			movable = append(movable, sampledRegion{region: candidate, source: triple, load: load, yield: yield})
 		}
 	}
@@ -260,7 +263,7 @@ func (p *sheddingPass) selectReceiver(source *copyset, isHot bool) (receiver *co
 
 // isReceiver leaves the idle time of the machines with the hottest regions to those.
 func (p *sheddingPass) isReceiver(c *copyset) bool {
-	return c.acceptsRegions() && !c.isSettling(p.now) && !c.isPausingMoves(false, p.now) && !slices.ContainsFunc(c.stores, func(member *store) bool {
+	return p.scheduler.acceptsLoad(c) && !c.isSettling(p.now) && !c.isPausingMoves(false, p.now) && !slices.ContainsFunc(c.stores, func(member *store) bool {
 		return member.isSlow || member.machine.getUtilization(0) >= p.scheduler.meanUtilization+minOverload ||
 			limit{member, snapshotReceiveLimit}.isReached() || limit{member, saturationLimit}.isReached()
 	})
@@ -273,11 +276,12 @@ func (p *sheddingPass) tryShed(candidate sampledRegion) {
 		return
 	}
 	busiest, receiver := source.findBusiestMachine(), p.selectReceiver(source, isHot)
-	if receiver == nil || p.predictBusyShare(receiver, candidate.load) > busiest.getSustainedBusyShare()-minSheddingGain || sumConflicts(receiver.stores) > sumConflicts(shed.stores) {
+	if receiver == nil || p.predictBusyShare(receiver, candidate.load) > busiest.getSustainedBusyShare()-minSheddingGain {
 		return
 	}
-	sender := shed.leader
-	if !s.tryStartLoadMove(PurposeShedLoad, shed, placement{slices.Clone(receiver.stores), selectLeader(shed, receiver.stores, shed.table)}) {
+	sender, stores := shed.leader, s.listLoadStores(receiver, shed)
+	if len(stores) < ReplicaCount || sumConflicts(stores) > sumConflicts(shed.stores) ||
+		!s.tryStartLoadMove(PurposeShedLoad, shed, placement{stores, selectLeader(shed, receiver.stores, shed.table)}) {
 		return
 	}
 	pause := longMovePause

@@ -250,3 +250,29 @@ func TestReplicaOnTheSaturatedMachineMovesFirst(t *testing.T) {
 		m.RecordHeartbeat(follower.ID, 0.3, m.now)
 	}
 }
+
+// K1041.
+func TestLoadLeavesSlowMachinesWhileAZoneIsAbsent(t *testing.T) {
+	m, slowdowns := newUnevenModel(t, 90, 3000, 30_000)
+	zone := m.listZone()
+	m.skipsForcedChanges = true // A merge needs all stores.
+	m.loseStores(zone)
+	slowStores := slices.DeleteFunc(slices.Clone(m.findBusiestEnd().stores), m.isAbsent)
+	for _, member := range slowStores {
+		slowdowns[member.machine] = 1.7
+	}
+	m.runUnevenPayments(30 * time.Second)
+	require.NotContains(t, m.findBusiestEnd().stores, slowStores[0])
+	for _, placed := range m.regions {
+		require.Len(t, placed.stores, ReplicaCount)
+		require.Zero(t, sumConflicts(placed.stores))
+		require.True(t, placed.leader.isLive())
+	}
+	for _, member := range zone {
+		m.returnStore(member)
+	}
+	m.runUnevenPayments(30 * time.Second)
+	for _, placed := range m.regions {
+		require.True(t, isInOneCopyset(placed.stores))
+	}
+}

@@ -44,7 +44,8 @@ func encodeTableRow(table keys.TableID, row uint32) keys.Key {
 // skewedModel is a presplit fleet that takes payments to Zipf-distributed payees, while 400 changes a minute are forced.
 type skewedModel struct {
 	*model
-	random *rand.Rand
+	skipsForcedChanges bool
+	random             *rand.Rand
 	// rows is in key order.
 	rows []*writtenRow
 	// machineLoads is the load that each machine has as a replica, from the regions that are not reported too.
@@ -227,7 +228,9 @@ func (m *skewedModel) runPayments(duration time.Duration) (moveCount, medianLoad
 		m.splitFilledRegions()
 		m.reportLoads()
 		for range 2 {
-			m.forceChanges()
+			if !m.skipsForcedChanges {
+				m.forceChanges()
+			}
 			m.now = m.now.Add(protocol.LoadReportInterval / 2)
 			for _, operator := range m.scheduleWithTransfers() {
 				if operatorCounts[operator.Purpose]++; operator.SplitKeys == nil {

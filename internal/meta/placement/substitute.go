@@ -19,13 +19,17 @@ func (s *Scheduler) listReceiverStores(home *copyset) []*store {
 	if 2*incompleteCount <= len(neighbors) || len(home.stores) >= ReplicaCount {
 		return neighbors
 	}
-	if home.substitute == nil || home.substitute.copyset == nil || !home.substitute.acceptsReplicas() {
+	if !home.hasSubstitute() {
 		home.substitute = s.selectSubstitute(home)
 	}
 	if home.substitute == nil {
 		return nil
 	}
 	return []*store{home.substitute}
+}
+
+func (c *copyset) hasSubstitute() bool {
+	return c.substitute != nil && c.substitute.copyset != nil && c.substitute.acceptsReplicas()
 }
 
 // selectSubstitute prefers the stores that are no substitute yet, so that none gets more than twice its replicas. The result may be nil.
