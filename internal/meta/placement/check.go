@@ -42,6 +42,10 @@ func (s *Scheduler) checkRegion(region *region, now time.Time) {
 		s.startOrWait(s.newRepairOperator(region, stores))
 		return
 	}
+	if stores := s.planReturnToPair(region); stores != nil {
+		s.startOrWait(newOperator(PurposeRepair, newTarget(region, stores)))
+		return
+	}
 	needsReplacement := slices.ContainsFunc(region.stores, func(member *store) bool {
 		return s.isLost(member) || member.State == StoreDecommissioning || member.IsDiskFull
 	})

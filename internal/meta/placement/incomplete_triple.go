@@ -58,3 +58,22 @@ func (s *Scheduler) isHealthyForLoad(r *region) bool {
 func (s *Scheduler) isIdleForLoad(r *region, now time.Time) bool {
 	return r.isUnoccupied(now) && s.isHealthyForLoad(r) && r.leader.isLive()
 }
+
+// planReturnToPair returns the survivors and the substitute of the region's triple, if a healthy region has other stores, and otherwise nil.
+// Each such region would cost its stores further peers.
+func (s *Scheduler) planReturnToPair(stray *region) []*store {
+	home := findHomeCopyset(stray.stores)
+	if !s.usesTriples || home == nil || len(home.stores) != ReplicaCount-1 || !stray.isHealthy() || len(stray.stores) != ReplicaCount {
+		return nil
+	}
+	if !s.areNeighborsIncomplete(home) {
+		return nil
+	} else if s.adoptSubstitute(home); !home.hasSubstitute() || !s.acceptsLoad(home) {
+		return nil
+	}
+	stores := s.listLoadStores(home, stray)
+	if sumConflicts(stores) > sumConflicts(stray.stores) || !slices.ContainsFunc(stores, func(member *store) bool { return !slices.Contains(stray.stores, member) }) {
+		return nil
+	}
+	return stores
+}

@@ -12,14 +12,15 @@ import (
 // substituteCores is about what it costs to follow a busy triple.
 const substituteCores = 0.1
 
+// minAdoptedRegionCount keeps adoptSubstitute from a choice by chance.
+const minAdoptedRegionCount = 8
+
 // listReceiverStores returns the stores that take the replicas which cannot stay in home.
 func (s *Scheduler) listReceiverStores(home *copyset) []*store {
-	neighbors := s.listNeighborStores(home)
-	incompleteCount := countStores(neighbors, func(neighbor *store) bool { return len(neighbor.copyset.stores) < ReplicaCount })
-	if 2*incompleteCount <= len(neighbors) || len(home.stores) >= ReplicaCount {
-		return neighbors
+	if len(home.stores) >= ReplicaCount || !s.areNeighborsIncomplete(home) {
+		return s.listNeighborStores(home)
 	}
-	if !home.hasSubstitute() {
+	if s.adoptSubstitute(home); !home.hasSubstitute() {
 		home.substitute = s.selectSubstitute(home)
 	}
 	if home.substitute == nil {
@@ -28,8 +29,35 @@ func (s *Scheduler) listReceiverStores(home *copyset) []*store {
 	return []*store{home.substitute}
 }
 
+// areNeighborsIncomplete reports whether most triples that follow home lack a member.
+func (s *Scheduler) areNeighborsIncomplete(home *copyset) bool {
+	neighbors := s.listNeighborStores(home)
+	return 2*countStores(neighbors, func(neighbor *store) bool { return len(neighbor.copyset.stores) < ReplicaCount }) > len(neighbors)
+}
+
 func (c *copyset) hasSubstitute() bool {
 	return c.substitute != nil && c.substitute.copyset != nil && c.substitute.acceptsReplicas()
+}
+
+// adoptSubstitute finds the choice of an earlier meta leader: the store that shares over a third of the regions that both survivors have.
+func (s *Scheduler) adoptSubstitute(home *copyset) {
+	if home.substitute != nil || len(home.stores) != ReplicaCount-1 {
+		return
+	}
+	sharedCount, counts := 0, map[*store]int{}
+	for shared := range home.stores[0].iterateRegions(replicaLoad, allTables) {
+		if slices.Contains(shared.stores, home.stores[1]) {
+			sharedCount++
+			for _, member := range shared.stores {
+				counts[member]++
+			}
+		}
+	}
+	for candidate, count := range counts {
+		if candidate.copyset != nil && candidate.copyset != home && 3*count > sharedCount && count >= minAdoptedRegionCount {
+			home.substitute = candidate
+		}
+	}
 }
 
 // selectSubstitute prefers the stores that are no substitute yet, so that none gets more than twice its replicas. The result may be nil.

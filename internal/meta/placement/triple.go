@@ -221,12 +221,14 @@ func (s *Scheduler) selectNeighborTriple(region *region) []*store {
 	if !s.usesTriples || home == nil || !region.isHealthy() {
 		return nil
 	}
-	candidates := slices.DeleteFunc(s.listNeighborStores(home), func(store *store) bool { return !store.copyset.acceptsRegions() })
+	candidates := slices.DeleteFunc(s.listNeighborStores(home), func(store *store) bool {
+		return !store.copyset.acceptsRegions() && !(store.copyset.hasSubstitute() && s.acceptsLoad(store.copyset))
+	})
 	if len(candidates) == 0 {
 		return nil
 	}
 	lightest := slices.MinFunc(candidates, func(a, b *store) int {
 		return cmp.Or(compareSaturation(a.copyset, b.copyset), compareLoads(a, b, replicaLoad, region.table))
 	})
-	return selectStores(lightest.copyset.stores, region.table)
+	return selectStores(s.listLoadStores(lightest.copyset, region), region.table)
 }

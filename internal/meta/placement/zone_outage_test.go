@@ -301,3 +301,24 @@ func TestReturnedZoneGetsItsLeadersOnlyWithIdleTime(t *testing.T) {
 	}
 	require.ElementsMatch(t, expectedLeaders, m.listLeadingStores())
 }
+
+func TestForcedMovesAfterTheRepairOfAZoneAddNoPeers(t *testing.T) {
+	m := newOutageModel(t)
+	m.loseStores(m.listZone())
+	m.now = m.now.Add(zoneRepairDelay)
+	m.settle()
+	for _, triple := range m.copysets {
+		triple.substitute = nil // As after a change of the meta leader.
+	}
+	for id := range protocol.RegionID(200) {
+		operator, err := m.ForceMove(id+1, m.now)
+		require.NoError(t, err)
+		m.execute(operator)
+	}
+	for _, member := range m.listEligibleStores() {
+		m.checkRegionsOf(member)
+	}
+	m.settle()
+	peerCount, _ := m.countPeers()
+	require.LessOrEqual(t, peerCount, 4)
+}
