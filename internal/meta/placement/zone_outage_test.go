@@ -173,7 +173,10 @@ func TestMachinesOfAZoneThatReturnWithEmptyDisksKeepTheirPartners(t *testing.T) 
 
 func TestRepairOfALostZoneKeepsPeersBoundedAndStoresEven(t *testing.T) {
 	m := newOutageModel(t)
-	zone := m.listZone()
+	zone, largestCount := m.listZone(), 0
+	for _, member := range m.stores {
+		largestCount = max(largestCount, member.countRegions(replicaLoad, allTables))
+	}
 	m.loseStores(zone)
 	m.now = m.now.Add(zoneRepairDelay)
 	m.settle()
@@ -183,6 +186,7 @@ func TestRepairOfALostZoneKeepsPeersBoundedAndStoresEven(t *testing.T) {
 	const meanReplicaCount = ReplicaCount * outageRegionCount / (2 * outageMachineCount / 3)
 	machineCounts := map[*machine]int{}
 	for _, member := range m.listEligibleStores() {
+		require.LessOrEqual(t, member.countRegions(replicaLoad, allTables), 2*largestCount, "its own triple and one other")
 		machineCounts[member.machine] += member.countRegions(replicaLoad, allTables)
 	}
 	for _, count := range machineCounts {
