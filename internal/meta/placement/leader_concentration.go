@@ -120,14 +120,16 @@ func (s *Scheduler) gatherLeaders(now time.Time) {
 }
 
 func (s *Scheduler) transferLeadersOf(source *store, now time.Time) {
-	// A transfer needs no replica on a store that is silent, unless that is about to be rebuilt.
-	isUnavailable := func(member *store) bool { return member.isLeaving() || s.isLost(member) }
 	purpose, kind, remainingCount := PurposeBalanceLeader, leaderLoad, sampleCount
 	// Two leaders in a triple double the packets of both. One transfer at a time would keep a machine saturated for a minute.
 	if slices.ContainsFunc(source.copyset.stores, func(member *store) bool {
 		return member.machine.isSaturated && (member == source || !member.isFollowerOnly)
 	}) {
 		purpose, kind = PurposeHandOver, replicaLoad
+	}
+	// A transfer needs no replica on a store that is down, unless that is about to be rebuilt. Only a saturated machine does not wait for a suspect one.
+	isUnavailable := func(member *store) bool {
+		return member.isLeaving() || s.isLost(member) || member.State == StoreSuspect && purpose != PurposeHandOver
 	}
 	for region := range source.iterateRegions(leaderLoad, allTables) {
 		if remainingCount--; remainingCount < 0 || !s.mayBalance(kind) {
