@@ -222,7 +222,7 @@ func (s *Scheduler) selectNeighborTriple(region *region) []*store {
 		return nil
 	}
 	candidates := slices.DeleteFunc(s.listNeighborStores(home), func(store *store) bool {
-		return !store.copyset.acceptsRegions() && !(store.copyset.hasSubstitute() && s.acceptsLoad(store.copyset))
+		return !s.acceptsLoad(store.copyset) || !store.copyset.acceptsRegions() && !store.copyset.hasSubstitute()
 	})
 	if len(candidates) == 0 {
 		return nil
