@@ -27,3 +27,15 @@ the replicas of a region fill up together: after their exit, each needs space to
 Compactions and snapshots fail instead, since the removal of their files is what frees the space. Pebble starts a failed compaction again at once, so the next one waits 5 s.
 
 The first version stalled within 5 s on a disk with 0 bytes: the periodic flush of a full disk started a new log, which found no block. That flush now needs space for one.
+
+That condition left a store below 4 MiB without any flush, and so with all its recycled logs ([K1272](bugs/K1272.md)). They now count as space.
+
+## One exhausted disk
+
+The refusals kept all writes from a store with 0 bytes, so it never stalled, and its regions refused rows without end ([K1273](bugs/K1273.md)).
+
+| Option | Outcome |
+| --- | --- |
+| Flush without space again | Not built. The new log can preallocate the blocks of the one that it replaces, and then no write stalls. |
+| Ignore a disk below an eighth of its reserve | Not built. Compactions take a store that its own rows have filled that low, and the writes would then stall it. |
+| Ignore a disk below 1 MiB, if a majority of the voters have their whole reserve (chosen) | In 40 s at 0 bytes, 16 of 922 inserts and no deletion failed. Before, all inserts and 99% of the deletions did. |

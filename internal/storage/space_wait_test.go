@@ -107,3 +107,23 @@ func TestSpaceForNewLogNeedsItsPreallocation(t *testing.T) {
 	require.False(t, engine.HasSpaceForNewLog())
 	require.NoError(t, engine.Close())
 }
+
+func TestFullDiskFlushesUntilRecycledLogsAreRemoved(t *testing.T) {
+	engine, err := openTestEngine(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFilePreallocate {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	require.NoError(t, err)
+	require.NoError(t, engine.Set(makeTestKey(0), make([]byte, 3*maxFullDiskPreallocationSize), pebble.Sync))
+	require.NoError(t, engine.Flush())
+	require.Eventually(t, engine.HasSpaceForNewLog, time.Minute, time.Millisecond, "the recycled log does not count as space")
+
+	engine.SetDiskFull(true)
+	for range 2 * stopMemTableCount {
+		require.NoError(t, engine.Flush())
+	}
+	require.False(t, engine.HasSpaceForNewLog())
+	require.NoError(t, engine.Close())
+}

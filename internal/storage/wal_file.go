@@ -100,12 +100,14 @@ func (f *walFile) SyncData() error {
 }
 
 // HasSpaceForNewLog reports whether the log that a flush starts can preallocate its blocks. Without a flush, the current log keeps its own.
+// The logs that Pebble keeps for reuse count as space, because only the start of a new log removes one.
 func (e *Engine) HasSpaceForNewLog() bool {
+	const requiredBytes = 2 * maxFullDiskPreallocationSize
 	fs := e.Options.FS
 	path := fs.PathJoin(e.Directory, ingestionDirectory, "space-probe")
 	file, err := fs.Create(path, DiscardableCategory)
 	if err == nil {
-		err = errors.Join(file.Preallocate(0, 2*maxFullDiskPreallocationSize), file.Close(), fs.Remove(path))
+		err = errors.Join(file.Preallocate(0, requiredBytes), file.Close(), fs.Remove(path))
 	}
-	return !isOutOfSpace(err)
+	return !isOutOfSpace(err) || e.Metrics().WAL.ObsoletePhysicalSize >= requiredBytes
 }

@@ -67,9 +67,38 @@ func (w diskWrite) getSpareBytes(space *protocol.DiskSpace) int64 {
 	return int64(space.FreeBytes) + freeSpaceToleranceBytes - int64(space.ReserveBytes)/w.reserveDivisor - w.promisedBytes - w.sizeBytes
 }
 
+// isExhausted reports whether the disk of replica is completely full, which the limits do not cause, but another program can.
+func (l *diskSpaceLimiter) isExhausted(replica *protocol.Replica) bool {
+	space := l.getDiskSpace(replica.Node())
+	return space != nil && space.FreeBytes < min(freeSpaceToleranceBytes, space.ReserveBytes/collectionReserveDivisor)
+}
+
+// listLimitingReplicas returns the replicas whose disks limit the writes to region. An exhausted disk counts as a failed one
+// if a majority of the voters have their whole reserve: its store stalls at the end of its log, and the others go on.
+func (l *diskSpaceLimiter) listLimitingReplicas(region *protocol.RegionDescriptor) []*protocol.Replica {
+	replicas := region.GetReplicas()
+	if !slices.ContainsFunc(replicas, l.isExhausted) {
+		return replicas
+	}
+	voterCount, healthyCount := 0, 0
+	for _, replica := range replicas {
+		if replica.GetRole() != protocol.ReplicaRole_REPLICA_ROLE_VOTER {
+			continue
+		}
+		voterCount++
+		if space := l.getDiskSpace(replica.Node()); space != nil && space.FreeBytes >= space.ReserveBytes {
+			healthyCount++
+		}
+	}
+	if healthyCount <= voterCount/2 {
+		return replicas
+	}
+	return slices.DeleteFunc(slices.Clone(replicas), l.isExhausted)
+}
+
 // hasSpace ignores the pending writes.
 func (l *diskSpaceLimiter) hasSpace(write diskWrite) bool {
-	return !slices.ContainsFunc(write.region.GetReplicas(), func(replica *protocol.Replica) bool {
+	return !slices.ContainsFunc(l.listLimitingReplicas(write.region), func(replica *protocol.Replica) bool {
 		space := l.getDiskSpace(replica.Node())
 		return space != nil && write.getSpareBytes(space) < 0
 	})
@@ -83,7 +112,7 @@ func (l *diskSpaceLimiter) tryAdmit(write diskWrite) bool {
 		l.pending = map[protocol.NodeID]pendingWrites{}
 	}
 	now := time.Now()
-	for _, replica := range write.region.GetReplicas() {
+	for _, replica := range l.listLimitingReplicas(write.region) {
 		space, pending := l.getDiskSpace(replica.Node()), l.pending[replica.Node()]
 		if pending.advancePeriod(now); space != nil && pendingWriteFactor*(pending.currentBytes+pending.previousBytes) > write.getSpareBytes(space) {
 			return false
@@ -122,7 +151,8 @@ func needsDiskSpace(mutation mvcc.Mutation) bool {
 
 // findRefusedMutations returns the test for the mutations of a small prewrite that the disks of region have no space for, or nil.
 func (s *Store) findRefusedMutations(region *protocol.RegionDescriptor) func(mvcc.Mutation) bool {
-	if !slices.ContainsFunc(region.GetReplicas(), s.isDiskFull) {
+	// The first condition keeps the lookups of peers out of the usual case.
+	if !slices.ContainsFunc(region.GetReplicas(), s.isDiskFull) || !slices.ContainsFunc(s.diskSpace.listLimitingReplicas(region), s.isDiskFull) {
 		return nil
 	} else if s.diskSpace.hasSpace(diskWrite{region: region, reserveDivisor: prewriteReserveDivisor}) {
 		return needsDiskSpace

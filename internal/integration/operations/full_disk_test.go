@@ -58,3 +58,30 @@ func TestEachRemedyForFullDiskLeavesSpaceForTheNext(t *testing.T) {
 		f.Second.Run("DROP TABLE requests")
 	})
 }
+
+func TestExhaustedDiskStopsWritesOnlyWithoutAHealthyMajority(t *testing.T) {
+	freeBytes := map[string]*atomic.Uint64{"store-1": {}, "store-2": {}, "store-3": {}}
+	for _, value := range freeBytes {
+		value.Store(5 * fixedSpaceReserveBytes)
+	}
+	harness.RunOperationsTest(t, testcluster.Options{MetaCount: 1, WrapFS: func(name string, fs vfs.FS) vfs.FS {
+		if value := freeBytes[name]; value != nil {
+			return fixedSpaceFS{fs, value}
+		}
+		return fs
+	}}, func(t *testing.T, f harness.Fixture) {
+		setFreeBytes := func(name string, sizeBytes uint64) {
+			freeBytes[name].Store(sizeBytes)
+			f.WaitForState(name, "disk full")
+			time.Sleep(2 * time.Second)
+		}
+		f.First.Run("CREATE TABLE requests (id int PRIMARY KEY, body text)")
+		setFreeBytes("store-3", 0)
+		f.First.RequireResult("INSERT INTO requests SELECT id, repeat(md5(id::text), 10) FROM generate_series(1, 1000) id", "INSERT 0 1000")
+		f.First.RequireResult("DELETE FROM requests WHERE id = 1", "DELETE 1")
+
+		setFreeBytes("store-2", fixedSpaceReserveBytes/2)
+		f.First.RequireError("INSERT INTO requests VALUES (1, '')", sqlerror.DiskFull)
+		f.First.RequireError("DELETE FROM requests WHERE id = 2", sqlerror.DiskFull)
+	})
+}
