@@ -50,6 +50,11 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Shared calls for row locks and point reads](shared-calls.md)
 - [Ticks in phase](aligned-ticks.md)
 - [Credits by the store's latency](credits-by-store-latency.md)
+- [Credits for every prewrite](credit-lanes.md)
+- [A slow quorum is no outage](slow-quorums.md)
+- [Reactions to slowness that add load](reactions-to-slowness.md)
+- [One wait-for graph for all locks](deadlock-search.md)
+- [Several schema changes at a time](concurrent-schema-changes.md)
 - [Queues and collections of a gateway](gateway-queues.md)
 - [The stalls of commits on one machine](one-machine-stalls.md)
 - [Prefetching the reads and locks of pipelined writes](prefetched-writes.md)
@@ -85,6 +90,8 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Failover within 1.5 s, every time](failover.md), and [what remains of its tail](failover-tail.md)
 - [Placement by load](load-placement.md)
 - [Placement by measured CPU time](shedding.md)
+- [Catch-up from the log](catch-up.md)
+- [Deletions and writes on a full disk](full-disks.md)
 - [Multi-Raft: what runs per node instead of per region](multi-raft.md)
 - [Old disks: proofs instead of a timeout](old-disks.md)
 - [One clock](one-clock.md)
@@ -124,6 +131,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [The figures of release 0.5.0](figures-of-0.5.0.md)
 - [The fleet profile on real machines](fleet-runs.md)
 - [Where the time goes on many machines](where-the-time-goes.md)
+- [Faults and overload on separate machines](faults-on-many-machines.md)
 - [The new write path on one machine](one-machine-runs.md)
 - [Ninety one-core machines, and the run on a thousand that did not happen](small-machines.md)
 - [150,000 regions on one machine](wide-profile.md)
@@ -138,6 +146,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [The fault check of 0.4.0](fault-check-0.4.0.md)
 - [The fault check of 0.5.0](fault-check-0.5.0.md)
 - [The fixes of lost data in 0.5.0: checks, cost and leads](fixes-of-0.5.0.md)
+- [The fault check of 0.5.1, and of its fixes](fault-check-0.5.1.md)
 - [Fault testing on real processes](fault-testing.md)
 - [The history checker's flags on 0.2.2](history-checker-flags.md)
 - [The contracts of etcd raft, Pebble and the PostgreSQL protocol](library-contracts.md)

@@ -13,7 +13,9 @@ A review of 0.4.0 listed the places that send a slow node more than a fast one. 
 | Each recent notice is relayed every 100 ms | Fixed: [K1282](bugs/K1282.md) | 2,013 calls for 200 notices, now at most 210 |
 | Each piece of work retries by itself, and a new route resets its backoff and its 15 s | Kept. Each retry follows an answer, so a slow store gets fewer. A new route resets only the backoff, unless the store has accepted a part. The repetitions of a prewrite now keep its credits, which bounds their number. | By reading |
 | A node's calls in flight have no limit, and a call has no deadline | Kept. A connection has at most 65,536 calls, and the end of a call's context cancels its handler. A limit at the receiver cannot tell a wait for a lock from work, so the senders have the limits: credits, four calls for row locks and point reads, and the scheduler's queue for scans. | By reading |
-| Slowness causes elections and handovers; waiters for locks poll; operators retry | Outside this entry, which covers transactions, routing, the meta client and the transport | |
+| Slowness causes elections and handovers | Partly fixed: [K1293](bugs/K1293.md). A slow link or disk still hands its leaders over. | |
+| Waiters for locks poll | Partly fixed: [one wait-for graph](deadlock-search.md). A drain still polls the gateways, and the first waiter of an advisory lock its row. | |
+| Operators retry every 1 to 200 ms | Kept. [Repairs now start only with idle time](bugs/K1041.md). | |
 
 Three more were found on the way:
 

@@ -16,6 +16,8 @@ Status: partly fixed
 | Default delay, so no repair; one run of each version | 3,939; 3,951 | 301; 176 | 548; 313 | At the zone's return |
 
   The host took time from the first run with 12 receivers. Testing of 0.4.0 had recorded 865 to 1,600 commits a second and over 139,000 errors in the same setup.
-- **Still open:** The moves take the surviving cores from 50% to about 90%, where the worst second of a window has a scan p99 of 200 to 940 ms, against 50 to 120 before the loss. The target is three times.
-  Regions at most risk do not go first, catch-up has no budget (K1045), and the repair has not run on separate machines. [At the full load](../where-the-time-goes.md#faults-and-overload), the loss and return of a zone left 12% of the transfers without a connection, without any repair.
-- **Test:** `TestRepairOfALostZoneKeepsPeersBoundedAndStoresEven` in `internal/meta/placement`. The latency has no test.
+- **On separate machines** that was not enough: 42% of the transfers failed during the repair. [Five more causes](../faults-on-many-machines.md) are fixed. Repairs spend a budget of idle time, and those of regions that lack a replica go first.
+  A triple gets one substitute, its leaders gather at once, and load moves while the zone is absent. At half of the capacity, no transfer then failed in a loss of 90 s or in a repair.
+- **Cost:** 99% of the regions were rebuilt after 330 s under load, where 0.5.1 had 96% after 140 s. A substitute holds twice its share of the data.
+- **Still open:** Scans take four to ten times as long for 10 to 20 s at the loss and the return. The target is three times. The full load of 200,000 transfers/s was not run again.
+- **Test:** `zone_outage_test.go` and `TestLoadLeavesSlowMachinesWhileAZoneIsAbsent` in `internal/meta/placement`. The latency has no test.

@@ -10,39 +10,35 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K35](K35.md) | Unexplained waits of 3 to 6.5 s after faults | open |
 | [K128](K128.md) | After an upgrade from 0.1.0 with one node down, nothing answers | open |
 | [K138](K138.md) | A subquery or a join key runs before its guard | partly fixed |
-| [K139](K139.md) | All members of a batch share an unknown outcome | open |
+| [K139](K139.md) | All members of a batch share an unknown outcome | partly fixed |
 | [K149](K149.md) | All statements fail while the catalog has no majority after a schema change | partly fixed |
 | [K254](K254.md) | A scalar subquery with `*` or `VALUES` has no column name | open |
 | [K283](K283.md) | Rows of 8 MB take a store above its memory limit | partly fixed |
 | [K294](K294.md) | A node exits when a disk write fails | partly fixed |
-| [K361](K361.md) | A lock outlives its bound while stores that have just started lead its region | open |
 | [K622](K622.md) | A saturated triple of small machines stops most commits | partly fixed |
 | [K1041](K1041.md) | The repair after the loss of a zone stops the cluster | partly fixed |
-| [K1044](K1044.md) | Commits of 16 to 512 KiB have no flow control | open |
-| [K1045](K1045.md) | A returning store exceeds its memory limit while it catches up | open |
-| [K1046](K1046.md) | A large DELETE on a nearly full disk ends the stores | open |
-| [K1049](K1049.md) | Waits outside the deadlock search | open |
-| [K1054](K1054.md) | A decommission keeps choosing an unreachable leader | open |
-| [K1055](K1055.md) | Dumps do not restore | open |
-| [K1059](K1059.md) | False deadlocks and waits of upserts on unique indexes | partly fixed |
-| [K1060](K1060.md) | False 40001 or 23505 | partly fixed |
-| [K1063](K1063.md) | Monitoring names the wrong holder of an advisory or table lock | open |
-| [K1064](K1064.md) | The console misses the slowest statement, and cuts off texts | open |
+| [K1065](K1065.md) | The manual contradicts itself or the product | partly fixed |
 | [K1103](K1103.md) | A read right after a lost connection can precede the commit | open |
-| [K1114](K1114.md) | Three forms of a subquery with nextval run it more or less often than PostgreSQL | open |
-| [K1115](K1115.md) | DISCARD TEMP fails in a read-only session | open |
-| [K1128](K1128.md) | An expiry beside a default partition fails the writers that have read it | open |
-| [K1140](K1140.md) | A key that is converted while its publication is missing doubles a subscriber's rows | open |
-| [K1142](K1142.md) | A subscriber that fills a column of a table without a key itself keeps other values | open |
-| [K1264](K1264.md) | The history workload beside the full load slows all commits | open |
-| [K1265](K1265.md) | An overload commits less than the capacity | open |
+| [K1264](K1264.md) | Changes of the catalog slow all commits | partly fixed |
+| [K1265](K1265.md) | An overload commits less than the capacity | partly fixed |
 | [K1266](K1266.md) | An unselective range on an indexed expression costs more than without the index | partly fixed |
+| [K1267](K1267.md) | A query with little memory fails on segments, and not on the row store | open |
+| [K1287](K1287.md) | An unavailable or very slow region affects its neighbors | open |
+| [K1294](K1294.md) | A store of a zone that is wholly down cannot be decommissioned | open |
+| [K1351](K1351.md) | A subscriber that repeats `DEFAULT now()` keeps its own value | open |
+| [K1352](K1352.md) | The feed omits rows that the conversion of a key moves across a row filter | open |
+| [K1369](K1369.md) | Two sizes of a backup have no bound | open |
+| [K1380](K1380.md) | A view with an array of a domain may not restore into PostgreSQL | open |
+| [L7](L7.md) | A range stays unavailable after an abandonment | open |
+| [L8](L8.md) | A transaction commits on a row whose lock it has lost | partly fixed |
+| [L31](L31.md) | A migration fails a long writer that cannot be rerun | open |
+| [L35](L35.md) | Large statements fail with foreign keys, a data-modifying WITH or DO UPDATE | partly fixed |
+| [L36](L36.md) | 40001 where PostgreSQL waits or succeeds | partly fixed |
 
 ## Closed
 
 | Bug | Title | Status |
 | --- | --- | --- |
-| [K1130](K1130.md) | A second replacement of a table's file hides an omitted one | fixed |
 | [K1](K1.md) | A commit overtakes a schema change | fixed |
 | [K2](K2.md) | A migration loses a concurrent write | fixed |
 | [K3](K3.md) | An old disk loses acknowledged writes after a wait of 10 s | fixed |
@@ -379,6 +375,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K343](K343.md) | Sequences ignore CACHE 1 | fixed |
 | [K344](K344.md) | A key filter tests the wrong column after a broadcast is replaced | fixed |
 | [K360](K360.md) | A deposed leader blocks the election of a member that it does not know | fixed |
+| [K361](K361.md) | A lock outlives its bound while stores that have just started lead its region | fixed |
 | [K370](K370.md) | A meta group without a majority looks healthy, and its return looks like an outage | fixed |
 | [K380](K380.md) | A join that keeps the order of a key cannot spill | fixed |
 | [K430](K430.md) | A restarted learner waited for a lost voter for ever | fixed |
@@ -394,15 +391,16 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K540](K540.md) | A large load can fail on stores with little memory | fixed |
 | [K560](K560.md) | A segment that differs from its rows keeps answering after a verification | fixed |
 | [K590](K590.md) | A foreign key stays valid although a data loss or a repair has left orphans | fixed |
+| [K591](K591.md) | The timeout of an import is reported 6 s late | fixed |
+| [K592](K592.md) | A rewrite of a table stops a PostgreSQL that subscribes to it | fixed, before any release had it |
+| [K593](K593.md) | The feed omits a transaction's changes of a partition that it also drops | fixed, before any release had it |
+| [K594](K594.md) | A forwarded append gives a voter the address of another store | fixed |
+| [K595](K595.md) | A rerun after a savepoint waits forever for the staged rows of its first attempt | fixed |
 | [K620](K620.md) | A saturated store makes a large cluster collapse | fixed |
 | [K621](K621.md) | Hundreds of stores dial one that seems to have failed | fixed |
 | [K623](K623.md) | The meta leader of a fleet is saturated after the loss of a zone | fixed |
 | [K630](K630.md) | Statements beside schema changes fail with "context canceled" | fixed |
-| [K591](K591.md) | The timeout of an import is reported 6 s late | fixed |
-| [K592](K592.md) | A rewrite of a table stops a PostgreSQL that subscribes to it | fixed |
-| [K593](K593.md) | The feed omits a transaction's changes of a partition that it also drops | fixed |
-| [K594](K594.md) | A forwarded append gives a voter the address of another store | fixed |
-| [K595](K595.md) | A rerun after a savepoint waits forever for the staged rows of its first attempt | fixed |
+| [K631](K631.md) | A gateway that lacks CPU time gets too few credits | fixed |
 | [K660](K660.md) | A statement fails with XX000 while another gateway stops | fixed |
 | [K670](K670.md) | A forwarded append leaves a region in joint consensus without a leader | fixed |
 | [K700](K700.md) | A subscription's lag grows while the publisher writes only other tables | fixed |
@@ -420,6 +418,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1011](K1011.md) | A new DEFAULT partition commits rows of a concurrent partition | fixed |
 | [K1012](K1012.md) | Reads and rewrites of a partitioned table count only for the parent | fixed |
 | [K1013](K1013.md) | Orphans under a valid foreign key | fixed |
+| [K1014](K1014.md) | A restore across `node abandon` reports success with rows missing | fixed |
 | [K1015](K1015.md) | An INSERT within WITH ignores the source snapshot, and its target gets the snapshot's types | fixed |
 | [K1016](K1016.md) | A rerun leaves advisory locks and its snapshot behind | fixed |
 | [K1017](K1017.md) | Sharers of an advisory lock keep their leases from being renewed | fixed |
@@ -445,44 +444,65 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1037](K1037.md) | A client that resumes within a transaction skips its other rows | fixed |
 | [K1038](K1038.md) | A foreign key's action or a rewrite runs another role's expression with the caller's privileges | fixed |
 | [K1039](K1039.md) | A role without grants takes a gateway above its memory limit with definitions | fixed |
+| [K1040](K1040.md) | A restore undoes revocations, and `pg_read_all_data` reads dropped tables | fixed |
 | [K1042](K1042.md) | One large UPDATE beside dashboards stops the cluster | fixed |
 | [K1043](K1043.md) | A backup or feed that is behind a hot row exhausts every replica | fixed |
+| [K1044](K1044.md) | Commits of 16 to 512 KiB have no flow control | fixed |
+| [K1045](K1045.md) | A returning store exceeds its memory limit while it catches up | fixed |
+| [K1046](K1046.md) | A large DELETE on a nearly full disk ends the stores | fixed |
 | [K1047](K1047.md) | The feed's tracker of unique keys is outside the pool | fixed |
 | [K1048](K1048.md) | An upsert after a pipelined duplicate insert loops forever | fixed |
+| [K1049](K1049.md) | Waits outside the deadlock search | fixed |
 | [K1050](K1050.md) | A canceled pg_advisory_lock keeps the lock | fixed |
 | [K1051](K1051.md) | A crashed gateway's staged rows block writers for over 5 s | fixed |
 | [K1052](K1052.md) | The feed or its subscriber stops for good after ordinary administration | fixed |
 | [K1053](K1053.md) | A subscription cannot go on | fixed |
+| [K1054](K1054.md) | A decommission keeps choosing an unreachable leader | fixed |
+| [K1055](K1055.md) | Dumps do not restore | fixed |
+| [K1056](K1056.md) | A resumed continuous backup is "damaged", and its expiry fails on a 404 | fixed |
 | [K1057](K1057.md) | The migration guide calls equal tables different, and fails for newer dumps | fixed |
 | [K1058](K1058.md) | FOR SHARE with a change of the catalog always fails with 40001 | fixed |
+| [K1059](K1059.md) | False deadlocks and waits of upserts on unique indexes | fixed |
+| [K1060](K1060.md) | False 40001 or 23505 | fixed |
 | [K1061](K1061.md) | Enum parameters fail with their described type, and in EXECUTE | fixed |
 | [K1062](K1062.md) | DISCARD ALL fails in a read-only session, and EXPLAIN of LIKE is not UTF-8 | fixed |
+| [K1063](K1063.md) | Monitoring names the wrong holder of an advisory or table lock | fixed |
+| [K1064](K1064.md) | The console misses the slowest statement, and cuts off texts | fixed |
 | [K1100](K1100.md) | Garbage collection revives a deleted row after a merge and a split | fixed |
 | [K1101](K1101.md) | A commit that its check has refused reports 40003 | fixed |
 | [K1102](K1102.md) | An import that ROLLBACK TO has undone refuses other sessions' inserts | fixed |
+| [K1104](K1104.md) | A merge and a split during garbage collection roll back a committed large statement | fixed |
+| [K1110](K1110.md) | A volatile subquery runs again for rechecked rows | fixed |
+| [K1111](K1111.md) | Reloading a parent and its child in one transaction runs out of memory | fixed |
+| [K1112](K1112.md) | A waiting statement changes only a part of the rows that one transaction has reloaded | fixed |
+| [K1113](K1113.md) | A recheck draws another TABLESAMPLE | fixed |
+| [K1114](K1114.md) | Three forms of a subquery with nextval run it more or less often than PostgreSQL | fixed |
+| [K1115](K1115.md) | DISCARD TEMP fails in a read-only session | fixed |
 | [K1120](K1120.md) | A change of type moves an explicit bound of a sequence | fixed |
 | [K1121](K1121.md) | The owner of a parent changes another role's partition | fixed |
 | [K1122](K1122.md) | A transaction releases its advisory locks before its online build | fixed |
 | [K1123](K1123.md) | A migration removes the rows that another one has written since its read | fixed |
+| [K1124](K1124.md) | A migration drops the new rows of a partition that was detached after its read | fixed |
+| [K1125](K1125.md) | An online build deadlocks with a waiter for its advisory lock | fixed |
+| [K1126](K1126.md) | The expiry of a partition fails the writers that have read it | fixed |
+| [K1127](K1127.md) | A comment on a new index makes its build block writers | fixed |
+| [K1128](K1128.md) | An expiry beside a default partition fails the writers that have read it | fixed |
+| [K1130](K1130.md) | A second replacement of a table's file hides an omitted one | fixed |
 | [K1131](K1131.md) | A newer pg_dump writes a subscription that does not restore | fixed |
 | [K1132](K1132.md) | A subscription rounds updates to the former type of a column | fixed |
+| [K1133](K1133.md) | `REFRESH PUBLICATION` discards the pending changes of a table that is no longer listed | fixed |
+| [K1134](K1134.md) | With `copy_data = false`, a slot that is replaced before the first start is not noticed | fixed |
+| [K1135](K1135.md) | A subscription to a standby reconnects at its keepalives | fixed |
+| [K1136](K1136.md) | A subscription's lag returns to zero at each reconnection | fixed |
+| [K1137](K1137.md) | Autovacuum stops a healthy subscription after `VACUUM FULL` | fixed |
+| [K1138](K1138.md) | A backup during a subscription's copy has partial tables without a mark | fixed |
+| [K1139](K1139.md) | `TRUNCATE` and `REFRESH PUBLICATION` leave the table empty unless the subscription has stopped | fixed |
+| [K1140](K1140.md) | A key that is converted while its publication is missing doubles a subscriber's rows | fixed |
+| [K1141](K1141.md) | The feed omits a filled column of a table without a key, and the subscriber then skips its deletes | fixed |
+| [K1142](K1142.md) | A subscriber that fills a column of a table without a key itself keeps other values | fixed |
 | [K1150](K1150.md) | A rerun leaves writes before a savepoint unchecked | fixed |
 | [K1151](K1151.md) | A second rerun keeps rows that the first has sent | fixed |
 | [K1152](K1152.md) | A rerun changes the value that currval has returned | fixed |
-| [K1170](K1170.md) | Moves fill the disk of their target | fixed |
-| [K1180](K1180.md) | Adding a check that calls nextval fails with an internal error | fixed |
-| [K1181](K1181.md) | The query of an INSERT computes a time after a later set_config | fixed |
-| [L1](L1.md) | A forward jump of all clocks drops partitions early | fixed |
-| [L4](L4.md) | Old meta disks forget named snapshots | fixed |
-| [L8](L8.md) | A transaction commits on a row whose lock it has lost | fixed |
-| [L9](L9.md) | A store that is short of memory grants row locks without recording them | fixed |
-| [L11](L11.md) | The feed omits a rewrite and later changes in a publication without deletes or inserts | fixed |
-| [L12](L12.md) | A table that is being copied gives inconsistent answers | fixed |
-| [L13](L13.md) | The plan decides some side effects | fixed |
-| [L41](L41.md) | After a lost lock, a write by key returns a value of the overwritten row | fixed |
-| [K1014](K1014.md) | A restore across `node abandon` reports success with rows missing | fixed |
-| [K1040](K1040.md) | A restore undoes revocations, and `pg_read_all_data` reads dropped tables | fixed |
-| [K1056](K1056.md) | A resumed continuous backup is "damaged", and its expiry fails on a 404 | fixed |
 | [K1160](K1160.md) | An abandoned store that was lost during an import panics, and saves no row | fixed |
 | [K1161](K1161.md) | After a repair, the continuous backup and the slots keep the rows of the replaced replica | fixed |
 | [K1162](K1162.md) | Saved rows omit an acknowledged large transaction | fixed |
@@ -492,29 +512,14 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1166](K1166.md) | The continuous backup stays on a gateway that has lost its location | fixed |
 | [K1167](K1167.md) | A restore from the build of a foreign key's hidden index never gets that index | fixed |
 | [K1168](K1168.md) | `expire` under another spelling of the location leaves `covered_from` | fixed |
-| [K1104](K1104.md) | A merge and a split during garbage collection roll back a committed large statement | fixed |
-| [K1124](K1124.md) | A migration drops the new rows of a partition that was detached after its read | fixed |
-| [K1125](K1125.md) | An online build deadlocks with a waiter for its advisory lock | fixed |
-| [K1126](K1126.md) | The expiry of a partition fails the writers that have read it | fixed |
-| [K1127](K1127.md) | A comment on a new index makes its build block writers | fixed |
-| [K1133](K1133.md) | `REFRESH PUBLICATION` discards the pending changes of a table that is no longer listed | fixed |
-| [K1134](K1134.md) | With `copy_data = false`, a slot that is replaced before the first start is not noticed | fixed |
-| [K1135](K1135.md) | A subscription to a standby reconnects at its keepalives | fixed |
-| [K1136](K1136.md) | A subscription's lag returns to zero at each reconnection | fixed |
-| [K1137](K1137.md) | Autovacuum stops a healthy subscription after `VACUUM FULL` | fixed |
-| [K1138](K1138.md) | A backup during a subscription's copy has partial tables without a mark | fixed |
-| [K1139](K1139.md) | `TRUNCATE` and `REFRESH PUBLICATION` leave the table empty unless the subscription has stopped | fixed |
-| [K1141](K1141.md) | The feed omits a filled column of a table without a key, and the subscriber then skips its deletes | fixed |
-| [K1110](K1110.md) | A volatile subquery runs again for rechecked rows | fixed |
-| [K1111](K1111.md) | Reloading a parent and its child in one transaction runs out of memory | fixed |
-| [K1112](K1112.md) | A waiting statement changes only a part of the rows that one transaction has reloaded | fixed |
-| [K1113](K1113.md) | A recheck draws another TABLESAMPLE | fixed |
+| [K1170](K1170.md) | Moves fill the disk of their target | fixed |
+| [K1171](K1171.md) | Commits stall for 200 to 450 ms now and then on one machine | fixed |
+| [K1180](K1180.md) | Adding a check that calls nextval fails with an internal error | fixed |
+| [K1181](K1181.md) | The query of an INSERT computes a time after a later set_config | fixed |
 | [K1190](K1190.md) | `TRUNCATE` and `REFRESH PUBLICATION` leave a table empty that was never copied | fixed |
 | [K1191](K1191.md) | A pending insert gets the later default of a new column | fixed |
 | [K1192](K1192.md) | Harmless administration of the publisher stops a subscription | fixed |
 | [K1193](K1193.md) | A subscription misses a renamed label of an enum | fixed |
-| [K631](K631.md) | A gateway that lacks CPU time gets too few credits | fixed |
-| [K1171](K1171.md) | Commits stall for 200 to 450 ms now and then on one machine | fixed |
 | [K1200](K1200.md) | The nodes of a local cluster collect garbage together and saturate its cores | fixed |
 | [K1210](K1210.md) | An upsert of many rows by a unique index takes quadratic time | fixed |
 | [K1211](K1211.md) | A prefetch of large rows leaks row locks, and their deadlock is never detected | fixed |
@@ -529,3 +534,56 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1261](K1261.md) | The first scan after a rebuild indexes the overlay while all others wait | fixed |
 | [K1262](K1262.md) | A store panics when it ingests two files with versions of one row | fixed |
 | [K1263](K1263.md) | A starting batch reads its tick while the queue replaces it | fixed |
+| [K1270](K1270.md) | The dictionaries of segments have no common limit | fixed |
+| [K1271](K1271.md) | A step of the wall clock changes four timeouts | fixed |
+| [K1280](K1280.md) | A slow meta leader gets ever more copies of a call | fixed |
+| [K1281](K1281.md) | Each store of a saturated triple gets the point reads of all three | fixed |
+| [K1282](K1282.md) | The notices for an unreachable store are each repeated ten times a second | fixed |
+| [K1283](K1283.md) | Failed calls open the window of a store | fixed |
+| [K1284](K1284.md) | A fast leader with a slow quorum is sent an unbounded load, which is then rolled back | fixed |
+| [K1285](K1285.md) | A transaction that writes to two overloaded stores can wait for credits without end | fixed |
+| [K1286](K1286.md) | An outage uses up the retries of a commit that runs alone, or that waits for a lock | fixed |
+| [K1290](K1290.md) | A copied catalog shows the tables that a subscription is still copying | fixed |
+| [K1291](K1291.md) | A stopped gateway's last heartbeat follows its successor's join | fixed |
+| [K1292](K1292.md) | A store without its gateways waits for an unreachable meta node | fixed |
+| [K1293](K1293.md) | Late heartbeats depose a leader whose appends arrive | fixed |
+| [K1300](K1300.md) | The end of a prefetch window lowers a lock that the transaction holds | fixed |
+| [K1301](K1301.md) | A deadlock of rows lasts up to 0.5 s while a queue forms behind it | fixed |
+| [K1302](K1302.md) | Three gaps of the new search for deadlocks | fixed |
+| [K1303](K1303.md) | The victim of a deadlock of staged changes is rerun into the same cycle | fixed |
+| [K1310](K1310.md) | The feed omits the values of a new key and of a volatile `USING` | fixed |
+| [K1311](K1311.md) | A subscription misses two column names that the publisher exchanges | fixed |
+| [K1312](K1312.md) | A repair of the catalog's region leaves rows that its definitions do not fit | fixed |
+| [K1313](K1313.md) | A new enum label takes the rows of a lost one | fixed |
+| [K1314](K1314.md) | A restored partition policy drops restored partitions | fixed |
+| [K1315](K1315.md) | After an outage of meta with lagging clocks, a read can precede a commit that has got 40003 | fixed |
+| [K1340](K1340.md) | A subscription confuses two columns that have had one name | fixed |
+| [K1341](K1341.md) | A subscription keeps rows that the two sides have routed to different partitions | fixed |
+| [K1342](K1342.md) | A subscription does not notice an unlogged partition | fixed |
+| [K1343](K1343.md) | A subscription misses converted values | fixed |
+| [K1344](K1344.md) | The feed's deletes have NULL for a renamed label | fixed |
+| [K1345](K1345.md) | The feed identifies rows by a key that their commit has declared | fixed |
+| [K1346](K1346.md) | The feed ends after a widening, a write and a conversion of the key | fixed |
+| [K1347](K1347.md) | `TRUNCATE` and `REFRESH PUBLICATION` copy nothing if an insert comes between them | fixed |
+| [K1348](K1348.md) | A subscription misses the truncation of a new partition | fixed |
+| [K1349](K1349.md) | The feed's deletes lack the default of a new column | fixed |
+| [K1350](K1350.md) | The feed sends a write under the former name of a root | fixed |
+| [K1360](K1360.md) | A migration commits after `node abandon` has lost its staged rows | fixed |
+| [K1361](K1361.md) | A missing manifest makes `check` and `restore` succeed with an older state | fixed |
+| [K1362](K1362.md) | One wrong clock makes `--keep` delete the backup's history, and ends slots and the backup | fixed |
+| [K1363](K1363.md) | A continuous backup that is behind on catalog changes exhausts every gateway | fixed |
+| [K1364](K1364.md) | A backup with large statistics cannot be restored | fixed |
+| [K1365](K1365.md) | One node whose mount is lost, read-only or hangs ends the continuous backup | fixed |
+| [K1366](K1366.md) | A role without grants takes a gateway above its limit with statistics | fixed |
+| [K1367](K1367.md) | A role without grants stops a partition policy with temporary tables | fixed |
+| [K1368](K1368.md) | A cluster on an old copy of its disks writes a second history into its continuous backup | fixed |
+| [L1](L1.md) | A forward jump of all clocks drops partitions early | fixed |
+| [L4](L4.md) | Old meta disks forget named snapshots | fixed |
+| [L9](L9.md) | A store that is short of memory grants row locks without recording them | fixed |
+| [L11](L11.md) | The feed omits a rewrite and later changes in a publication without deletes or inserts | fixed |
+| [L12](L12.md) | A table that is being copied gives inconsistent answers | fixed |
+| [L13](L13.md) | The plan decides some side effects | fixed |
+| [L18](L18.md) | One idle holder of a table lock blocks all changes of the catalog | fixed |
+| [L25](L25.md) | A deadlock with a table lock or a session-level advisory lock lasts until a timeout | fixed |
+| [L33](L33.md) | ON CONFLICT fails with 40001 beside the build of a unique index | fixed |
+| [L41](L41.md) | After a lost lock, a write by key returns a value of the overwritten row | fixed |
