@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/knownbug"
 	"tessel/internal/protocol"
 	"tessel/internal/testcluster"
 	"tessel/internal/timeouts"
@@ -72,5 +73,25 @@ func TestMemberThatFailsItsRepeatedCheckFailsAlone(t *testing.T) {
 		}
 		members.Wait()
 		f.RequireCounters(f.GetTimestamp(), 100, 100+memberCount-1)
+	})
+}
+
+func TestCommitEndsIfEveryCheckExpires(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K1386", "the commit still repeats its check") {
+		return
+	}
+	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+		const maxCheckCount = 20
+		errUnbounded, checkCount := errors.New("the commit still repeats its check"), 0
+		transaction := f.BeginPut(f.Transactions, 1, txntest.LeftRow, txntest.RightRow)
+		_, err := transaction.Commit(f.T.Context(), func(context.Context, protocol.Timestamp) error {
+			if checkCount++; checkCount > maxCheckCount {
+				return errUnbounded
+			}
+			time.Sleep(timeouts.CommitCheckValidity + time.Second)
+			f.RequireCounters(f.GetTimestamp(), 100, 100) // This raises max_read_ts.
+			return nil
+		})
+		require.NotErrorIs(f.T, err, errUnbounded)
 	})
 }

@@ -77,7 +77,11 @@ func TestForeignKeyLeavesNoOrphanAfterLostLocksOfStagedChanges(t *testing.T) {
 	const useLittleMemory = "SET tessel.staging_threshold = 1; SET tessel.query_memory_limit = '400kB'; SET lock_timeout = '1s'"
 	const insertOne, removeOne = "INSERT INTO payments VALUES (1, 2000)", "DELETE FROM accounts WHERE id = 2000"
 	const insertAll, removeAll = "INSERT INTO payments SELECT i, i FROM generate_series(1, 2000) i", "DELETE FROM accounts"
-	for _, statements := range [][2]string{{insertOne, removeAll}, {removeAll, insertOne}, {insertAll, removeOne}, {removeOne, insertAll}} {
+	const updateOthers = "UPDATE accounts SET balance = 1 WHERE id < 2000; "
+	for _, statements := range [][2]string{
+		{insertOne, removeAll}, {removeAll, insertOne}, {insertAll, removeOne}, {removeOne, insertAll},
+		{updateOthers + insertOne, removeOne}, {updateOthers + insertAll, removeOne},
+	} {
 		runSubtestOnCluster(t, statements[0], func(t *testing.T, f harness.Fixture) {
 			f.First.Run("INSERT INTO accounts SELECT i, 0 FROM generate_series(4, 2000) i")
 			f.First.Run(createPayments)

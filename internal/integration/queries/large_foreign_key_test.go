@@ -35,6 +35,13 @@ func createReferencedPayments(f harness.Fixture) {
 
 func TestStagedChangesWithForeignKeysEqualBufferedOnes(t *testing.T) {
 	const archivePayments = "WITH moved AS (DELETE FROM payments WHERE id > 100 RETURNING *) INSERT INTO archive SELECT * FROM moved"
+	// The references go to entries whose removal, insertion or replacement is staged.
+	writeAndReferToParent := []string{
+		"DELETE FROM payments WHERE id > 500", "INSERT INTO entries VALUES (0, 2400)", insertEntries,
+		"INSERT INTO payments SELECT i, 0 FROM generate_series(1, 3000) i ON CONFLICT (id) DO UPDATE SET amount = 1",
+		"UPDATE payments SET id = id - 1", "INSERT INTO entries VALUES (0, 3000)", "INSERT INTO entries VALUES (0, 2999)", insertEntries,
+		"DELETE FROM payments WHERE id > 2500", "DELETE FROM entries WHERE id = 0", "DELETE FROM payments WHERE id > 2500",
+	}
 	for name, statements := range map[string][]string{
 		"checks": {
 			"INSERT INTO entries SELECT i, i FROM generate_series(1, 2501) i", insertEntries, "INSERT INTO entries VALUES (0, 2400)",
@@ -49,8 +56,10 @@ func TestStagedChangesWithForeignKeysEqualBufferedOnes(t *testing.T) {
 			"SET CONSTRAINTS ALL DEFERRED", "INSERT INTO entries SELECT i, i FROM generate_series(1, 2501) i", "SET CONSTRAINTS ALL IMMEDIATE",
 			"UPDATE entries SET payment_id = 1 WHERE id = 2501", "DELETE FROM payments", insertPayments,
 		},
-		"table lock": {"LOCK TABLE archive", "INSERT INTO entries VALUES (1, 2000)", "DELETE FROM entries", "DELETE FROM payments"},
-		"row lock":   {"INSERT INTO entries VALUES (1, 2000)", "DELETE FROM entries", "DELETE FROM payments"},
+		"written parent":        writeAndReferToParent,
+		"written locked parent": append([]string{"LOCK TABLE archive"}, writeAndReferToParent...),
+		"table lock":            {"LOCK TABLE archive", "INSERT INTO entries VALUES (1, 2000)", "DELETE FROM entries", "DELETE FROM payments"},
+		"row lock":              {"INSERT INTO entries VALUES (1, 2000)", "DELETE FROM entries", "DELETE FROM payments"},
 		"with": {
 			"WITH changed AS (UPDATE payments SET amount = 0 WHERE id > 100) DELETE FROM payments WHERE id > 2000",
 			"WITH added AS (" + insertEntries + " WHERE i <= 2000 RETURNING id) INSERT INTO notes SELECT id, id FROM added",
@@ -82,9 +91,10 @@ func TestStagedChangesWithForeignKeysEqualBufferedOnes(t *testing.T) {
 				}
 				expected := run("READ COMMITTED", "RESET tessel.staging_threshold")
 				require.Equal(t, expected, run("READ COMMITTED", useLittleMemory))
-				if name == "checks" {
+				if name == "checks" || name == "written parent" {
 					require.Equal(t, expected, run("REPEATABLE READ", useLittleMemory))
 				}
+				f.Second.Run("INSERT INTO entries SELECT -id - 1, id FROM payments WHERE id >= 0") // Each key has its index entry.
 				f.VerifyReplicas(false, sqlerror.SuccessfulCompletion)
 			})
 		})
@@ -127,6 +137,25 @@ func TestStagedReferencesWaitForNoOtherReference(t *testing.T) {
 	})
 }
 
+// The commit repeats its check of FOR SHARE locks until one takes less than timeouts.CommitCheckValidity.
+func TestReferencesAfterStagedChangesOfTheParentLockNoRow(t *testing.T) {
+	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+		for _, sql := range []string{
+			"UPDATE payments SET amount = 0 WHERE id > 1",
+			"DELETE FROM payments WHERE id > 1",
+			"UPDATE payments SET id = id + 1 WHERE id > 1",
+			"INSERT INTO payments SELECT i, 0 FROM generate_series(2, 4000) i ON CONFLICT (id) DO UPDATE SET amount = 1",
+		} {
+			createReferencedPayments(f)
+			f.First.Run("BEGIN; SET LOCAL tessel.staging_threshold = '16kB'; " + sql)
+			f.First.Run("INSERT INTO entries SELECT id, id FROM payments")
+			f.Second.Run("SET lock_timeout = '1s'; UPDATE payments SET reference = 'changed' WHERE id = 1")
+			f.Second.RequireError("DELETE FROM payments WHERE id = 1", sqlerror.LockNotAvailable)
+			f.First.RequireResult("COMMIT; SELECT count(*) FROM entries e FULL JOIN payments p ON p.id = e.payment_id WHERE e.id IS NULL OR p.id IS NULL", "0")
+		}
+	})
+}
+
 func TestLargeStatementsKeepFewRowLocks(t *testing.T) {
 	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
 		createReferencedPayments(f)
@@ -148,5 +177,16 @@ func TestCascadedUpdateTakesAnyNumberOfKeys(t *testing.T) {
 		createReferencedPayments(f)
 		f.First.Run(insertEntries)
 		f.First.Run(useLittleMemory + "; UPDATE entries SET id = -id")
+	})
+}
+
+func TestWithCannotReferToTheKeyThatItDeletes(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K1387", "23503") {
+		return
+	}
+	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+		f.First.Run(`CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE children (id int PRIMARY KEY, parent_id int REFERENCES parents ON DELETE CASCADE)`)
+		f.First.Run("INSERT INTO parents VALUES (1)")
+		f.First.RequireError("WITH removed AS (DELETE FROM parents) INSERT INTO children VALUES (1, 1)", sqlerror.ForeignKeyViolation)
 	})
 }

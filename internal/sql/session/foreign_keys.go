@@ -27,7 +27,7 @@ type foreignKeyState struct {
 	references []keys.Key
 	// deferred has the events whose checks are left for the commit.
 	deferred []foreignkey.Event
-	// stagedIDs has the relations that may have rows of the transaction outside its write buffer.
+	// stagedIDs has the relations into which the transaction has imported rows. Staged changes do not count: their index entries can be locked.
 	stagedIDs []keys.TableID
 	modes     []constraintMode
 }
@@ -50,6 +50,7 @@ func (x *execution) trackChanges(writer *dml.Writer) error {
 	}
 	changes := &foreignkey.Changes{
 		Table: writer.Table, Partitioned: x.snapshot.GetPartitioned(writer.Table), Keys: foreignKeys, Storage: &x.session.foreignKeyValues,
+		HasImported: writer.HasStaged,
 	}
 	x.changes, writer.RecordChange = append(x.changes, changes), changes.Record
 	writer.References = x.session.transaction.foreignKeys.references
@@ -63,7 +64,7 @@ func (x *execution) enforceForeignKeys() error {
 	// A reference is certain to be still there if only one write has run.
 	isOnlyWrite := len(x.changes) == 1
 	for ; len(x.changes) > 0; x.changes = x.changes[1:] {
-		if id := x.changes[0].Table.ID; len(t.buffer.Transaction.ListStagingIDs()) > 0 && !slices.Contains(t.foreignKeys.stagedIDs, id) {
+		if id := x.changes[0].Table.ID; x.changes[0].HasImported() && !slices.Contains(t.foreignKeys.stagedIDs, id) {
 			t.foreignKeys.stagedIDs = append(t.foreignKeys.stagedIDs, id)
 		}
 		events, err := x.changes[0].ListEvents()
