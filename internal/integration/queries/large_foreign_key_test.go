@@ -163,7 +163,7 @@ func TestLargeStatementsKeepFewRowLocks(t *testing.T) {
 		for _, sql := range []string{"UPDATE payments SET amount = 0", "DELETE FROM payments", "WITH removed AS (DELETE FROM payments RETURNING id) SELECT count(*) FROM removed"} {
 			f.First.Run("BEGIN; " + sql)
 			time.Sleep(time.Second) // Row locks, and the locks of the preceding commit, end in the background.
-			require.Equal(t, "0", f.Second.Run("SELECT count(*) FROM tessel.locks WHERE table_name = 'payments'"), sql)
+			require.Equal(t, "0", f.Second.Run("SELECT count(*) FROM tessel.locks WHERE table_name LIKE 'payments%'"), sql)
 			f.First.Run("ROLLBACK")
 		}
 	})

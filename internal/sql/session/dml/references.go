@@ -44,8 +44,15 @@ func (b *Buffer) LockReferences(ctx context.Context, entryKeys []keys.Key) (exis
 			err = transaction.NewConflictError(entryKeys[i])
 		}
 	}
-	if index := slices.Index(exists, false); index >= 0 {
-		b.releaseUnwritten(mark, entryKeys[index])
+	// The check of a staged removal passes any number of missing keys, whose locks would take memory.
+	var missingKeys []keys.Key
+	for i, key := range entryKeys {
+		if !exists[i] {
+			missingKeys = append(missingKeys, key)
+		}
+	}
+	if len(missingKeys) > 0 {
+		b.releaseUnwritten(mark, missingKeys...)
 	}
 	return exists, err
 }
