@@ -42,6 +42,11 @@ func TestStagedChangesWithForeignKeysEqualBufferedOnes(t *testing.T) {
 		"UPDATE payments SET id = id - 1", "INSERT INTO entries VALUES (0, 3000)", "INSERT INTO entries VALUES (0, 2999)", insertEntries,
 		"DELETE FROM payments WHERE id > 2500", "DELETE FROM entries WHERE id = 0", "DELETE FROM payments WHERE id > 2500",
 	}
+	importAndReferToParent := []string{
+		"WITH added AS (INSERT INTO payments SELECT i, 0 FROM generate_series(2501, 5000) i RETURNING id) INSERT INTO entries SELECT id, id FROM added",
+		"INSERT INTO entries VALUES (0, 5001)", "INSERT INTO entries VALUES (0, 4990)", "DELETE FROM payments WHERE id > 4000",
+		"DELETE FROM entries WHERE payment_id > 4000", "DELETE FROM payments WHERE id > 4000", "INSERT INTO entries VALUES (0, 4990)",
+	}
 	for name, statements := range map[string][]string{
 		"checks": {
 			"INSERT INTO entries SELECT i, i FROM generate_series(1, 2501) i", insertEntries, "INSERT INTO entries VALUES (0, 2400)",
@@ -56,10 +61,12 @@ func TestStagedChangesWithForeignKeysEqualBufferedOnes(t *testing.T) {
 			"SET CONSTRAINTS ALL DEFERRED", "INSERT INTO entries SELECT i, i FROM generate_series(1, 2501) i", "SET CONSTRAINTS ALL IMMEDIATE",
 			"UPDATE entries SET payment_id = 1 WHERE id = 2501", "DELETE FROM payments", insertPayments,
 		},
-		"written parent":        writeAndReferToParent,
-		"written locked parent": append([]string{"LOCK TABLE archive"}, writeAndReferToParent...),
-		"table lock":            {"LOCK TABLE archive", "INSERT INTO entries VALUES (1, 2000)", "DELETE FROM entries", "DELETE FROM payments"},
-		"row lock":              {"INSERT INTO entries VALUES (1, 2000)", "DELETE FROM entries", "DELETE FROM payments"},
+		"written parent":         writeAndReferToParent,
+		"written locked parent":  append([]string{"LOCK TABLE archive"}, writeAndReferToParent...),
+		"imported parent":        importAndReferToParent,
+		"imported locked parent": append([]string{"LOCK TABLE archive"}, importAndReferToParent...),
+		"table lock":             {"LOCK TABLE archive", "INSERT INTO entries VALUES (1, 2000)", "DELETE FROM entries", "DELETE FROM payments"},
+		"row lock":               {"INSERT INTO entries VALUES (1, 2000)", "DELETE FROM entries", "DELETE FROM payments"},
 		"with": {
 			"WITH changed AS (UPDATE payments SET amount = 0 WHERE id > 100) DELETE FROM payments WHERE id > 2000",
 			"WITH added AS (" + insertEntries + " WHERE i <= 2000 RETURNING id) INSERT INTO notes SELECT id, id FROM added",
@@ -91,7 +98,7 @@ func TestStagedChangesWithForeignKeysEqualBufferedOnes(t *testing.T) {
 				}
 				expected := run("READ COMMITTED", "RESET tessel.staging_threshold")
 				require.Equal(t, expected, run("READ COMMITTED", useLittleMemory))
-				if name == "checks" || name == "written parent" {
+				if name == "checks" || name == "written parent" || name == "imported parent" {
 					require.Equal(t, expected, run("REPEATABLE READ", useLittleMemory))
 				}
 				f.Second.Run("INSERT INTO entries SELECT -id - 1, id FROM payments WHERE id >= 0") // Each key has its index entry.
@@ -143,6 +150,7 @@ func TestReferencesAfterStagedChangesOfTheParentLockNoRow(t *testing.T) {
 		for _, sql := range []string{
 			"UPDATE payments SET amount = 0 WHERE id > 1",
 			"DELETE FROM payments WHERE id > 1",
+			"WITH added AS (INSERT INTO payments SELECT i, 0 FROM generate_series(2501, 5000) i) SELECT 1",
 			"UPDATE payments SET id = id + 1 WHERE id > 1",
 			"INSERT INTO payments SELECT i, 0 FROM generate_series(2, 4000) i ON CONFLICT (id) DO UPDATE SET amount = 1",
 		} {

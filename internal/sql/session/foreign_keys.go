@@ -27,9 +27,7 @@ type foreignKeyState struct {
 	references []keys.Key
 	// deferred has the events whose checks are left for the commit.
 	deferred []foreignkey.Event
-	// stagedIDs has the relations into which the transaction has imported rows. Staged changes do not count: their index entries can be locked.
-	stagedIDs []keys.TableID
-	modes     []constraintMode
+	modes    []constraintMode
 }
 
 // listRelatedTables is that of the snapshot for write.
@@ -50,7 +48,6 @@ func (x *execution) trackChanges(writer *dml.Writer) error {
 	}
 	changes := &foreignkey.Changes{
 		Table: writer.Table, Partitioned: x.snapshot.GetPartitioned(writer.Table), Keys: foreignKeys, Storage: &x.session.foreignKeyValues,
-		HasImported: writer.HasStaged,
 	}
 	x.changes, writer.RecordChange = append(x.changes, changes), changes.Record
 	writer.References = x.session.transaction.foreignKeys.references
@@ -64,9 +61,6 @@ func (x *execution) enforceForeignKeys() error {
 	// A reference is certain to be still there if only one write has run.
 	isOnlyWrite := len(x.changes) == 1
 	for ; len(x.changes) > 0; x.changes = x.changes[1:] {
-		if id := x.changes[0].Table.ID; x.changes[0].HasImported() && !slices.Contains(t.foreignKeys.stagedIDs, id) {
-			t.foreignKeys.stagedIDs = append(t.foreignKeys.stagedIDs, id)
-		}
 		events, err := x.changes[0].ListEvents()
 		if err != nil {
 			return err
@@ -151,8 +145,7 @@ func (x *execution) checkValues(event foreignkey.Event, eventValues [][]types.Da
 // With a staging, most of them then take no memory.
 func (x *execution) lockParents(key *catalog.ForeignKey, values [][]types.Datum, staging *txn.ChangeStaging) (missing [][]types.Datum, err error) {
 	t, index := &x.session.transaction, foreignkey.FindIndex(key)
-	if index == nil || t.snapshot.IsNewTable(key.Parent) || !t.snapshot.WithoutUncommittedChanges().HasDefinitions([]*catalog.Relation{key.Parent}) ||
-		slices.Contains(t.foreignKeys.stagedIDs, key.ParentID) {
+	if index == nil || t.snapshot.IsNewTable(key.Parent) || !t.snapshot.WithoutUncommittedChanges().HasDefinitions([]*catalog.Relation{key.Parent}) {
 		return x.lockParentRows(key, values)
 	}
 	if staging != nil {

@@ -75,8 +75,6 @@ type Changes struct {
 	Partitioned *catalog.Partitioned
 	Keys        []*catalog.ForeignKey
 	Storage     *Storage
-	// HasImported reports whether the writer has staged its rows as an import.
-	HasImported func() bool
 
 	// collectors has eventKindCount elements for each of Keys.
 	collectors []eventCollector
