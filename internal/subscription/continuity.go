@@ -8,6 +8,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -40,6 +41,22 @@ type Verdict struct {
 func FormatCopyHint(quotedName string) string {
 	return fmt.Sprintf("To copy the table again, run TRUNCATE %s here, with any table that references it, and then ALTER SUBSCRIPTION ... REFRESH PUBLICATION.", quotedName)
 }
+
+// ReviseCopyHints returns text with another remedy instead of FormatCopyHint for each table of l that keeps removed rows. l may be nil.
+func (l *Listing) ReviseCopyHints(text string) string {
+	if l == nil {
+		return text
+	}
+	for i := range l.Tables {
+		if table := &l.Tables[i]; table.keepsRemovedRows() {
+			text = strings.ReplaceAll(text, FormatCopyHint(table.FormatName()), keptRowsHint)
+		}
+	}
+	return text
+}
+
+const keptRowsHint = "The publication omits deletes or truncations, so the table may have rows that exist only here, and a new copy would lose them. " +
+	"Accept it with ALTER SUBSCRIPTION ... REFRESH PUBLICATION WITH (copy_data = false), and correct the rows that differ."
 
 // NewGapError returns the error for a table whose rows have changed outside the stream. cause completes "the publisher has".
 func NewGapError(quotedName, cause string) *sqlerror.Error {
@@ -119,6 +136,7 @@ func (c *Comparison) CompareTable(ctx context.Context, previous catalog.SourceTa
 		}
 	}
 	t.spreadUnverified()
+	t.next.AllowsExtraRows = t.allowsExtraRows()
 	// A state that differed only by its horizon would be stored after each change of any table.
 	unchanged := t.next
 	if unchanged.TransactionHorizon = previous.TransactionHorizon; t.isRewritePending || reflect.DeepEqual(unchanged, previous) {
@@ -373,6 +391,17 @@ func (t *tableComparison) spreadUnverified() {
 			t.next.Leaves[i].IsUnverified = true
 		}
 	}
+}
+
+// allowsExtraRows reports whether a migration has started the pending comparison of a table that keeps removed rows.
+// After any other cause, such as an unlogged period or a restored disk, an extra row may be the omitted change itself.
+func (t *tableComparison) allowsExtraRows() bool {
+	if !t.next.IsUnverified() || !t.table.keepsRemovedRows() {
+		return false
+	} else if t.previous.IsUnverified() {
+		return t.previous.AllowsExtraRows
+	}
+	return t.isTableUnverified || !slices.Equal(t.previous.Columns, t.next.Columns)
 }
 
 // checkEnumLabels has the rows compared after ALTER TYPE ... RENAME VALUE. A new label may have been used under another name too,

@@ -79,6 +79,9 @@ func (t *PublishedTable) HasActions(actions string) bool {
 	return strings.Trim(actions, t.Actions) == ""
 }
 
+// keepsRemovedRows reports whether the table here may have rows that the publisher has deleted or truncated.
+func (t *PublishedTable) keepsRemovedRows() bool { return !t.HasActions("dt") }
+
 const allActions = "iudt"
 
 type publicationRow struct {

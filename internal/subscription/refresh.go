@@ -75,7 +75,7 @@ func (e *Executor) planRefresh(
 			_, verdict.State.AcceptedStorageID = getStorageIDRange(snapshot, published)
 		}
 		if verdict.Gap != nil {
-			gaps[published.OID] = verdict.Gap
+			gaps[published.OID] = verdict.Gap.WithHint("%s", listing.ReviseCopyHints(verdict.Gap.Hint))
 		}
 		table.Schema, table.Name = published.Schema, published.Name
 		plan.tables, plan.states[published.OID] = append(plan.tables, table), verdict.State

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pglogrepl"
@@ -13,9 +14,19 @@ import (
 	"tessel/internal/sql/catalog"
 )
 
+const (
+	// maxRowHashCount bounds the memory of a comparison that allows extra rows. A table with more rows on the publisher must be equal.
+	maxRowHashCount = 8 << 20
+	// rowHashesPerQuery is the number of row hashes that one scan of the table here looks for. At up to 21 bytes each, they fit the 8 MiB limit of a query.
+	rowHashesPerQuery = 1 << 18
+)
+
 // DigestQueries has the queries that return equal digests on both sides if the unverified leaves of a table have equal rows.
 type DigestQueries struct {
 	QuotedName, SourceSQL, LocalSQL string
+	// sourceHashSQL and localHashSQL return the column "hash" for each row.
+	sourceHashSQL, localHashSQL string
+	allowsExtraRows             bool
 }
 
 // PlanDigests returns the queries for table, whose state is state. isNeeded is false if no unverified leaf has a counterpart here.
@@ -32,10 +43,10 @@ func (c *Comparison) PlanDigests(state catalog.SourceTable, table *PublishedTabl
 			rowText += fmt.Sprintf(" || concat(%s IS NULL, %[1]s, ',')", pgx.Identifier{column.Name}.Sanitize())
 		}
 	}
+	sourceHashSQL, localHashSQL := formatHashQuery("convert_to("+rowText+", 'UTF8')", sourceScans, table.Filter), formatHashQuery(rowText, localScans, "true")
 	return DigestQueries{
-		QuotedName: table.FormatName(),
-		SourceSQL:  formatDigestQuery("convert_to("+rowText+", 'UTF8')", sourceScans, table.Filter),
-		LocalSQL:   formatDigestQuery(rowText, localScans, "true"),
+		QuotedName: table.FormatName(), SourceSQL: formatDigestQuery(sourceHashSQL), LocalSQL: formatDigestQuery(localHashSQL),
+		sourceHashSQL: sourceHashSQL, localHashSQL: localHashSQL, allowsExtraRows: state.AllowsExtraRows,
 	}, sourceScans != nil || localScans != nil
 }
 
@@ -72,7 +83,7 @@ func (c *Comparison) listUnverifiedScans(state catalog.SourceTable, table *Publi
 	return sourceScans, localScans
 }
 
-func formatDigestQuery(rowBytes string, scans []string, filter string) string {
+func formatHashQuery(rowBytes string, scans []string, filter string) string {
 	branches := make([]string, len(scans))
 	for i, scan := range scans {
 		branches[i] = fmt.Sprintf("SELECT hashtextextended(md5(%s), 0) AS hash FROM %s WHERE %s", rowBytes, scan, filter)
@@ -80,12 +91,38 @@ func formatDigestQuery(rowBytes string, scans []string, filter string) string {
 	if len(scans) == 0 {
 		branches = []string{"SELECT 0 AS hash WHERE false"}
 	}
-	return "SELECT concat(count(*), ' ', sum(hash)) AS digest FROM (" + strings.Join(branches, " UNION ALL ") + ") AS hashes"
+	return strings.Join(branches, " UNION ALL ")
+}
+
+func formatDigestQuery(hashSQL string) string {
+	return "SELECT concat(count(*), ' ', sum(hash)) AS digest FROM (" + hashSQL + ") AS hashes"
+}
+
+// MatchDigest reports whether the rows here, which hasRow queries, equal those of digest, or include them if extra rows are allowed.
+func (q DigestQueries) MatchDigest(digest *RowDigest, hasRow func(sql string) (bool, error)) (bool, error) {
+	isEqual, err := hasRow(fmt.Sprintf("SELECT 1 FROM (%s) AS digests WHERE digest = '%s'", q.LocalSQL, digest.Value))
+	if err != nil || isEqual || !q.allowsExtraRows || len(digest.rowHashes) > maxRowHashCount {
+		return isEqual, err
+	}
+	for hashes := range slices.Chunk(digest.rowHashes, rowHashesPerQuery) {
+		var elements []byte
+		for _, hash := range hashes {
+			elements = strconv.AppendInt(append(elements, ','), hash, 10)
+		}
+		hasAll, err := hasRow(fmt.Sprintf("SELECT 1 FROM (%s) AS hashes WHERE hash IN (SELECT unnest('{%s}'::int8[])) HAVING count(DISTINCT hash) = %d",
+			q.localHashSQL, elements[1:], len(hashes)))
+		if err != nil || !hasAll {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // RowDigest is the result of DigestQueries.SourceSQL at one snapshot.
 type RowDigest struct {
 	Value string
+	// rowHashes has the distinct hashes of the rows if the queries allow extra rows.
+	rowHashes []int64
 	// Flushed was read after the snapshot.
 	Flushed FlushPosition
 	// The snapshot lacks the transactions in runningIDs, and those from nextID on.
@@ -97,9 +134,13 @@ type RowDigest struct {
 
 // ReadRowDigest reads all rows that queries selects.
 func (s *Source) ReadRowDigest(ctx context.Context, queries DigestQueries) (*RowDigest, error) {
-	d := &RowDigest{}
+	d, hashesSQL := &RowDigest{}, "NULL::int8[]"
+	if queries.allowsExtraRows {
+		hashesSQL = fmt.Sprintf("ARRAY(SELECT DISTINCT hash FROM (%s) AS hashes LIMIT %d)", queries.sourceHashSQL, maxRowHashCount+1)
+	}
 	err := s.QueryRow(ctx, `SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE '0/0' END::text, pg_snapshot_xmax(pg_current_snapshot())::xid::text::oid,
-		ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::xid::text::oid), (`+queries.SourceSQL+")").Scan(&d.replayedLSN, &d.nextID, &d.runningIDs, &d.Value)
+		ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::xid::text::oid), (`+queries.SourceSQL+"), "+hashesSQL).
+		Scan(&d.replayedLSN, &d.nextID, &d.runningIDs, &d.Value, &d.rowHashes)
 	if err != nil {
 		return nil, fmt.Errorf("reading the rows of table %s on the publisher: %w", queries.QuotedName, err)
 	}

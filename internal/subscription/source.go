@@ -82,7 +82,8 @@ func (s *Source) Disconnect() {
 }
 
 // RecreateHint is the remedy for a subscription whose slot cannot deliver the missing changes.
-const RecreateHint = "drop the subscription, truncate its tables and create it again."
+const RecreateHint = "drop the subscription, truncate its tables and create it again. " +
+	"If a publication omits deletes or truncations, keep its tables instead, and use copy_data = false."
 
 // copyLockKey is the key of the shared advisory lock by which the connections of a copy are found. The name of a slot is unique on its server.
 const copyLockKey = "hashtextextended('tessel copy ' || $1::text, 0)"

@@ -45,6 +45,10 @@ func runMigrations(t *testing.T, schema, rowsSQL string, migrations []migration)
 		if message := f.waitUntilApplied(); m.gap != "" {
 			require.Contains(t, message, m.gap, m.name)
 			f.source.Run(m.remedySQL + "; SELECT")
+			if strings.HasSuffix(m.publication, withoutTruncations) {
+				require.NotRegexp(t, copyHintPattern, message, m.name)
+				f.target.Run("TRUNCATE entries") // These tables have no row that the publisher has removed.
+			}
 			f.copyAgain(message)
 		}
 		f.requireEqualTables("entries")

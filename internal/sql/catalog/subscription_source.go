@@ -43,6 +43,8 @@ type SourceTable struct {
 	// IsRemainderUnverified is SourceLeaf.IsUnverified for the rows that the two sides may have routed differently: those of
 	// default partitions, and of partitions without a counterpart.
 	IsRemainderUnverified bool `cbor:",omitempty"`
+	// AllowsExtraRows is set if the pending comparison accepts rows here that the publisher lacks.
+	AllowsExtraRows bool `cbor:",omitempty"`
 }
 
 // SourceMembership is one reason for which a publication has a table.

@@ -315,7 +315,7 @@ func (a *applier) addChanges(ctx context.Context, relation *pglogrepl.RelationMe
 	} else if err := subscription.CheckColumnOrder(snapshot, state, relation); err != nil {
 		return nil, err
 	}
-	changes, err := newTableChanges(snapshot, relation, a.types)
+	changes, err := newTableChanges(snapshot, relation, a.types, published)
 	if err != nil {
 		mismatch := sqlerror.From(err)
 		return nil, mismatch.WithHint("%s %s", mismatch.Hint, subscription.FormatCopyHint(formatRelationName(relation)))

@@ -102,7 +102,7 @@ func (g *guard) check(ctx context.Context) error {
 		if g.listing, err = g.source.ListTables(ctx, g.current.Publications); err != nil {
 			return err
 		}
-		g.oids = g.oids[:0]
+		g.lastListing, g.oids = g.listing, g.oids[:0]
 		for _, table := range g.listing.Tables {
 			g.oids = append(g.oids, table.OID)
 		}

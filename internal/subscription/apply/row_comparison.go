@@ -3,7 +3,6 @@ package apply
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -127,7 +126,7 @@ func (g *guard) adoptStates(ctx context.Context, states catalog.SourceTables) er
 // recordEqualRows ends the comparison of the table with the OID oid.
 func (g *guard) recordEqualRows(ctx context.Context, oid uint32) error {
 	states, state := maps.Clone(g.states), g.states[oid]
-	state.Leaves, state.IsRemainderUnverified = slices.Clone(state.Leaves), false
+	state.Leaves, state.IsRemainderUnverified, state.AllowsExtraRows = slices.Clone(state.Leaves), false, false
 	for i := range state.Leaves {
 		state.Leaves[i].IsUnverified = false
 	}
@@ -209,5 +208,5 @@ func (a *applier) hasEqualRows(ctx context.Context, c *rowComparison) (bool, err
 	if _, err := replica.Run("SET TimeZone = 'UTC'", nil); err != nil {
 		return false, err
 	}
-	return replica.HasRow(fmt.Sprintf("SELECT 1 FROM (%s) AS digests WHERE digest = '%s'", c.queries.LocalSQL, c.digest.Value))
+	return c.queries.MatchDigest(c.digest, replica.HasRow)
 }

@@ -129,9 +129,14 @@ func (w *worker) checkCommits(ctx context.Context, source *subscription.Source, 
 func (w *worker) markUnprovenTables(ctx context.Context, provenLSN uint64) (catalog.SourceTables, error) {
 	states, err := w.Catalog.ReadSourceTables(ctx, w.claim.ID)
 	for _, table := range w.claim.Tables {
+		isUnproven := max(table.StartLSN, w.claim.Status.AppliedLSN) > provenLSN
 		for i := range states[table.SourceOID].Leaves {
 			leaf := &states[table.SourceOID].Leaves[i]
-			leaf.IsUnverified = leaf.IsUnverified || max(table.StartLSN, w.claim.Status.AppliedLSN) > provenLSN
+			leaf.IsUnverified = leaf.IsUnverified || isUnproven
+		}
+		if state := states[table.SourceOID]; isUnproven && state.AllowsExtraRows {
+			state.AllowsExtraRows = false // An extra row may be that of a lost transaction.
+			states[table.SourceOID] = state
 		}
 	}
 	return states, err

@@ -73,12 +73,20 @@ type tableChanges struct {
 	keyBuffer   []byte
 }
 
-func newTableChanges(snapshot *catalog.Snapshot, relation *pglogrepl.RelationMessage, types subscription.TypeCatalog) (*tableChanges, error) {
+func newTableChanges(
+	snapshot *catalog.Snapshot, relation *pglogrepl.RelationMessage, types subscription.TypeCatalog, published *subscription.PublishedTable,
+) (*tableChanges, error) {
 	t := &tableChanges{relation: relation, quotedName: formatRelationName(relation), lastChanges: map[string]*change{}}
 	for _, column := range relation.Columns {
 		t.columns = append(t.columns, subscription.Column{Name: column.Name, Type: types.ResolveType(column.DataType, column.TypeModifier)})
 	}
 	local, err := subscription.MatchTable(snapshot, relation.Namespace, relation.RelationName, t.columns)
+	if err != nil {
+		for i, column := range t.columns {
+			t.columns[i] = published.WidenColumn(column)
+		}
+		local, err = subscription.MatchTable(snapshot, relation.Namespace, relation.RelationName, t.columns)
+	}
 	if err != nil {
 		return nil, err
 	}

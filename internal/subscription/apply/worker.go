@@ -28,6 +28,9 @@ type worker struct {
 	mu sync.Mutex
 	// status is stored by the next heartbeat.
 	status catalog.SubscriptionStatus
+
+	// lastListing is the latest listing of a guard, or nil. Only the goroutine that runs the epochs uses it.
+	lastListing *subscription.Listing
 }
 
 // runWorker runs epochs of a subscription until an error stops it, or another gateway or a statement has begun one.
@@ -50,7 +53,7 @@ func runWorker(ctx context.Context, config Config, current *catalog.Subscription
 			delay = 0
 		}
 		delay = retryBackoff.GetNextDelay(delay)
-		w.status.IsStreaming, w.status.Error = false, describeFailure(failure, claim.Tables)
+		w.status.IsStreaming, w.status.Error = false, w.lastListing.ReviseCopyHints(describeFailure(failure, claim.Tables))
 		if current, err = w.updateRecord(ctx, 0, func(stored *catalog.Subscription) { stored.IsEnabled = !needsOperator(failure) }); err != nil {
 			return err
 		} else if !current.IsEnabled {
