@@ -31,6 +31,8 @@ const (
 	pendingWriteFactor = 8
 	// exhaustionTimeout is how long a disk may refuse every deletion before it counts as exhausted. Compactions do so for seconds.
 	exhaustionTimeout = 30 * time.Second
+	// healthyReserveFactor excludes disks that fill up together with an exhausted one, since a second stall would end the majority.
+	healthyReserveFactor = 2
 )
 
 var errNoDiskSpace = errors.New("a disk of the region has no space for more deletions")
@@ -101,7 +103,7 @@ func isCompletelyFull(space *protocol.DiskSpace) bool {
 }
 
 // listLimitingReplicas returns the replicas whose disks limit the writes to region. An exhausted disk counts as a failed one
-// if a majority of the voters have their whole reserve: its store stalls at the end of its log, and the others go on.
+// if a majority of the voters have healthyReserveFactor times their reserve: its store stalls at the end of its log, and the others go on.
 func (l *diskSpaceLimiter) listLimitingReplicas(region *protocol.RegionDescriptor) []*protocol.Replica {
 	replicas := region.GetReplicas()
 	if !slices.ContainsFunc(replicas, l.isExhausted) {
@@ -113,7 +115,7 @@ func (l *diskSpaceLimiter) listLimitingReplicas(region *protocol.RegionDescripto
 			continue
 		}
 		voterCount++
-		if space := l.getDiskSpace(replica.Node()); space != nil && space.FreeBytes >= space.ReserveBytes {
+		if space := l.getDiskSpace(replica.Node()); space != nil && space.FreeBytes >= healthyReserveFactor*space.ReserveBytes {
 			healthyCount++
 		}
 	}

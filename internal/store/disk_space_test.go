@@ -46,7 +46,7 @@ func TestWritesStopAtTheirShareOfTheReserveDespiteLateReports(t *testing.T) {
 func TestLastingShortageOfOneDiskStopsLimitingAHealthyMajority(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const reserveBytes, lowBytes = 100 << 20, 10 << 20
-		freeBytes := map[protocol.NodeID]uint64{1: lowBytes, 2: reserveBytes, 3: reserveBytes}
+		freeBytes := map[protocol.NodeID]uint64{1: lowBytes, 2: 2 * reserveBytes, 3: 2 * reserveBytes}
 		limiter := diskSpaceLimiter{getDiskSpace: func(nodeID protocol.NodeID) *protocol.DiskSpace {
 			return &protocol.DiskSpace{FreeBytes: freeBytes[nodeID], ReserveBytes: reserveBytes}
 		}}
@@ -71,7 +71,7 @@ func TestLastingShortageOfOneDiskStopsLimitingAHealthyMajority(t *testing.T) {
 		time.Sleep(2 * exhaustionTimeout)
 		requireRefusalsUntilTimeout()
 
-		freeBytes[2] = reserveBytes / 2
+		freeBytes[2] = 2*reserveBytes - 1
 		require.ErrorIs(t, admitWrite(), errNoDiskSpace)
 	})
 }
