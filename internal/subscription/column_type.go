@@ -87,10 +87,11 @@ func (t ColumnType) isStorableIn(localType types.Type) bool {
 
 // WidenColumn returns column, which is that of a pending change, with the wider integer type that it has in t by now. t may be nil.
 // That type reads the same text. If the change of type has also converted the values, the comparison after its rewrite fails.
+// That comparison would miss a row that only an archive keeps, so such a table is not widened.
 func (t *PublishedTable) WidenColumn(column Column) Column {
 	integerTypes := []types.Type{types.Int2, types.Int4, types.Int8}
 	rank := slices.Index(integerTypes, column.Type.Builtin)
-	if t == nil || rank < 0 {
+	if t == nil || rank < 0 || t.keepsRemovedRows() {
 		return column
 	}
 	for _, current := range t.Columns {

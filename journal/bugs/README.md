@@ -27,8 +27,12 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1294](K1294.md) | A store of a zone that is wholly down cannot be decommissioned | open |
 | [K1351](K1351.md) | A subscriber that repeats `DEFAULT now()` keeps its own value | open |
 | [K1352](K1352.md) | The feed omits rows that the conversion of a key moves across a row filter | open |
+| [K1354](K1354.md) | A migration stops a subscription that omits inserts or updates | open |
+| [K1356](K1356.md) | A conversion misses a pending row that only the archive keeps | open |
 | [K1369](K1369.md) | Two sizes of a backup have no bound | open |
 | [K1380](K1380.md) | A view with an array of a domain may not restore into PostgreSQL | open |
+| [K1386](K1386.md) | A commit repeats a slow check without a bound | open |
+| [K1387](K1387.md) | A WITH that deletes a parent applies the action to the child that it inserts | open |
 | [L7](L7.md) | A range stays unavailable after an abandonment | open |
 | [L8](L8.md) | A transaction commits on a row whose lock it has lost | partly fixed |
 | [L31](L31.md) | A migration fails a long writer that cannot be rerun | open |
@@ -536,6 +540,8 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1263](K1263.md) | A starting batch reads its tick while the queue replaces it | fixed |
 | [K1270](K1270.md) | The dictionaries of segments have no common limit | fixed |
 | [K1271](K1271.md) | A step of the wall clock changes four timeouts | fixed |
+| [K1272](K1272.md) | A store that its own rows have filled never frees its recycled logs | fixed |
+| [K1273](K1273.md) | One store without any free space stops the writes of its regions | fixed |
 | [K1280](K1280.md) | A slow meta leader gets ever more copies of a call | fixed |
 | [K1281](K1281.md) | Each store of a saturated triple gets the point reads of all three | fixed |
 | [K1282](K1282.md) | The notices for an unreachable store are each repeated ten times a second | fixed |
@@ -568,6 +574,8 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1348](K1348.md) | A subscription misses the truncation of a new partition | fixed |
 | [K1349](K1349.md) | The feed's deletes lack the default of a new column | fixed |
 | [K1350](K1350.md) | The feed sends a write under the former name of a root | fixed |
+| [K1353](K1353.md) | A migration stops the subscription of an archive | fixed |
+| [K1355](K1355.md) | A pending change stops a subscription after a widening | fixed |
 | [K1360](K1360.md) | A migration commits after `node abandon` has lost its staged rows | fixed |
 | [K1361](K1361.md) | A missing manifest makes `check` and `restore` succeed with an older state | fixed |
 | [K1362](K1362.md) | One wrong clock makes `--keep` delete the backup's history, and ends slots and the backup | fixed |
@@ -577,6 +585,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1366](K1366.md) | A role without grants takes a gateway above its limit with statistics | fixed |
 | [K1367](K1367.md) | A role without grants stops a partition policy with temporary tables | fixed |
 | [K1368](K1368.md) | A cluster on an old copy of its disks writes a second history into its continuous backup | fixed |
+| [K1385](K1385.md) | COMMIT does not end after a large UPDATE of a parent and references to it | fixed |
 | [L1](L1.md) | A forward jump of all clocks drops partitions early | fixed |
 | [L4](L4.md) | Old meta disks forget named snapshots | fixed |
 | [L9](L9.md) | A store that is short of memory grants row locks without recording them | fixed |

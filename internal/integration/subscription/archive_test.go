@@ -71,7 +71,14 @@ func TestConversionReachesAPendingRowThatThePublisherHasRemoved(t *testing.T) {
 	f := startArchive(t, "insert, update", "DELETE FROM entries")
 	f.target.Run("ALTER SUBSCRIPTION follower DISABLE")
 	f.source.Run("INSERT INTO entries VALUES (3, 3, 3); DELETE FROM entries WHERE id = 3")
-	if f.migrate(widenFee+" USING fee * 100") == "" {
-		f.target.RequireResult("SELECT fee FROM entries WHERE id = 3", "300")
+	if f.migrate("ALTER TABLE entries ALTER amount TYPE numeric USING amount * 100") == "" {
+		f.target.RequireResult("SELECT amount::int FROM entries WHERE id = 3", "300")
 	}
+}
+
+func TestPendingChangeOfAnArchiveIsNotWidened(t *testing.T) {
+	f := startArchive(t, "insert, update", "DELETE FROM entries")
+	f.target.Run("ALTER SUBSCRIPTION follower DISABLE")
+	f.source.Run("INSERT INTO entries VALUES (3, 3, 3); DELETE FROM entries WHERE id = 3")
+	require.Contains(t, f.migrate(widenFee+" USING fee * 100"), "bigint")
 }
