@@ -39,7 +39,7 @@ The refusals kept all writes from a store with 0 bytes, so it never stalled, and
 | Flush without space again | Not built. The new log can preallocate the blocks of the one that it replaces, and then no write stalls. |
 | Ignore a disk below an eighth of its reserve | Not built. Compactions take a store that its own rows have filled that low, and the writes would then stall it. |
 | Ignore a disk below 1 MiB, if a majority of the voters have twice their reserve (chosen) | In 40 s at 0 bytes, 16 of 922 inserts and no deletion failed. Before, all inserts and 99% of the deletions did. |
-| Also ignore a disk that has refused every deletion for 30 s (chosen) | With its logs freed, one store still stayed at 2 MiB beside peers with 97 and 124, because its compactions did not fit. The timeout gives up that replica for the region's writes, as the exit did in 0.5.1. |
+| Also ignore a disk that has refused every deletion for 30 s (`fbf87e8e`, removed: see [K1274](bugs/K1274.md)) | With its logs freed, one store still stayed at 2 MiB beside peers with 97 and 124, because its compactions did not fit. The timeout gave up that replica for the region's writes. |
 
 The first version asked only for the whole reserve. On disks that their own rows had filled, one store then stayed at 0 bytes in 2 of 2 runs, while its peers were about to follow.
 The case of those disks has not been repeated with the factor of 2.

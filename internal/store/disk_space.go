@@ -29,10 +29,6 @@ const (
 	diskReportPeriod = 400 * time.Millisecond
 	// pendingWriteFactor allows for the copies in the log and the engine, and for the other leaders that write to a disk.
 	pendingWriteFactor = 8
-	// exhaustionTimeout is how long a disk may refuse every deletion before it counts as exhausted. Compactions do so for seconds.
-	exhaustionTimeout = 30 * time.Second
-	// healthyReserveFactor excludes disks that fill up together with an exhausted one, since a second stall would end the majority.
-	healthyReserveFactor = 2
 )
 
 var errNoDiskSpace = errors.New("a disk of the region has no space for more deletions")
@@ -58,13 +54,7 @@ type diskSpaceLimiter struct {
 
 	mutex   sync.Mutex
 	pending map[protocol.NodeID]pendingWrites
-
-	shortageMutex sync.Mutex
-	shortages     map[protocol.NodeID]spaceShortage
 }
-
-// spaceShortage has the times of the first and the latest of consecutive checks that found no space for a deletion on one disk.
-type spaceShortage struct{ startTime, checkTime time.Time }
 
 // diskWrite is a request for sizeBytes on each disk of region, which must leave 1/reserveDivisor of its reserve and promisedBytes.
 type diskWrite struct {
@@ -77,29 +67,13 @@ func (w diskWrite) getSpareBytes(space *protocol.DiskSpace) int64 {
 	return int64(space.FreeBytes) + freeSpaceToleranceBytes - int64(space.ReserveBytes)/w.reserveDivisor - w.promisedBytes - w.sizeBytes
 }
 
-// isExhausted reports whether the disk of replica is completely full, or has had no space for a deletion for exhaustionTimeout.
+// healthyReserveFactor excludes disks that fill up together with an exhausted one, since a second stall would end the majority.
+const healthyReserveFactor = 2
+
+// isExhausted reports whether the disk of replica is completely full, which the limits do not cause, but another program can.
 func (l *diskSpaceLimiter) isExhausted(replica *protocol.Replica) bool {
 	space := l.getDiskSpace(replica.Node())
-	l.shortageMutex.Lock()
-	defer l.shortageMutex.Unlock()
-	if space == nil || (diskWrite{reserveDivisor: prewriteReserveDivisor}).getSpareBytes(space) >= 0 {
-		delete(l.shortages, replica.Node())
-		return space != nil && isCompletelyFull(space)
-	}
-	if l.shortages == nil {
-		l.shortages = map[protocol.NodeID]spaceShortage{}
-	}
-	now, shortage := time.Now(), l.shortages[replica.Node()]
-	if now.Sub(shortage.checkTime) > exhaustionTimeout {
-		shortage.startTime = now
-	}
-	shortage.checkTime = now
-	l.shortages[replica.Node()] = shortage
-	return isCompletelyFull(space) || now.Sub(shortage.startTime) >= exhaustionTimeout
-}
-
-func isCompletelyFull(space *protocol.DiskSpace) bool {
-	return space.FreeBytes < min(freeSpaceToleranceBytes, space.ReserveBytes/collectionReserveDivisor)
+	return space != nil && space.FreeBytes < min(freeSpaceToleranceBytes, space.ReserveBytes/collectionReserveDivisor)
 }
 
 // listLimitingReplicas returns the replicas whose disks limit the writes to region. An exhausted disk counts as a failed one

@@ -42,36 +42,3 @@ func TestWritesStopAtTheirShareOfTheReserveDespiteLateReports(t *testing.T) {
 		}
 	})
 }
-
-func TestLastingShortageOfOneDiskStopsLimitingAHealthyMajority(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const reserveBytes, lowBytes = 100 << 20, 10 << 20
-		freeBytes := map[protocol.NodeID]uint64{1: lowBytes, 2: 2 * reserveBytes, 3: 2 * reserveBytes}
-		limiter := diskSpaceLimiter{getDiskSpace: func(nodeID protocol.NodeID) *protocol.DiskSpace {
-			return &protocol.DiskSpace{FreeBytes: freeBytes[nodeID], ReserveBytes: reserveBytes}
-		}}
-		region := &protocol.RegionDescriptor{Replicas: []*protocol.Replica{{NodeId: 1}, {NodeId: 2}, {NodeId: 3}}}
-		admitWrite := func() error {
-			return limiter.admit(t.Context(), diskWrite{region: region, sizeBytes: 1, reserveDivisor: prewriteReserveDivisor}, func() {})
-		}
-		requireRefusalsUntilTimeout := func() {
-			for range exhaustionTimeout / time.Second {
-				require.ErrorIs(t, admitWrite(), errNoDiskSpace)
-				time.Sleep(time.Second)
-			}
-			require.NoError(t, admitWrite())
-		}
-		requireRefusalsUntilTimeout()
-
-		freeBytes[1] = reserveBytes
-		require.NoError(t, admitWrite())
-		freeBytes[1] = lowBytes
-		requireRefusalsUntilTimeout()
-
-		time.Sleep(2 * exhaustionTimeout)
-		requireRefusalsUntilTimeout()
-
-		freeBytes[2] = 2*reserveBytes - 1
-		require.ErrorIs(t, admitWrite(), errNoDiskSpace)
-	})
-}

@@ -23,6 +23,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1265](K1265.md) | An overload commits less than the capacity | partly fixed |
 | [K1266](K1266.md) | An unselective range on an indexed expression costs more than without the index | partly fixed |
 | [K1267](K1267.md) | A query with little memory fails on segments, and not on the row store | open |
+| [K1274](K1274.md) | Deletions do not free a small disk whose compactions do not fit | open |
 | [K1287](K1287.md) | An unavailable or very slow region affects its neighbors | open |
 | [K1294](K1294.md) | A store of a zone that is wholly down cannot be decommissioned | open |
 | [K1351](K1351.md) | A subscriber that repeats `DEFAULT now()` keeps its own value | open |
