@@ -129,9 +129,11 @@ One file for each key decision, with its options, figures and failures. An entry
 - [What the fixes of 0.2.2 cost](figures-of-0.2.2.md)
 - [The figures of release 0.4.0](figures-of-0.4.0.md)
 - [The figures of release 0.5.0](figures-of-0.5.0.md)
+- [The figures of release 0.5.1](figures-of-0.5.1.md)
 - [The fleet profile on real machines](fleet-runs.md)
 - [Where the time goes on many machines](where-the-time-goes.md)
 - [Faults and overload on separate machines](faults-on-many-machines.md)
+- [The full load after the changes of flow control](full-load-after-flow-control.md)
 - [The new write path on one machine](one-machine-runs.md)
 - [Ninety one-core machines, and the run on a thousand that did not happen](small-machines.md)
 - [150,000 regions on one machine](wide-profile.md)

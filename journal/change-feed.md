@@ -37,7 +37,7 @@ unique column as a delete and an insert would be simpler, but a warehouse would 
 
 ## Costs
 
-[Performance](../docs/performance.md#change-feed) has the rates. In CPU profiles on a busy machine, a store spends 5 µs on a change, nearly all in the seek that finds its versions, and 2 µs on a region
+[Performance](figures-of-0.5.1.md#change-feed) has the rates. In CPU profiles on a busy machine, a store spends 5 µs on a change, nearly all in the seek that finds its versions, and 2 µs on a region
 for each poll, half of it in the barrier. So 100,000 rows/s take half a core over all stores, and 150,000 regions 1.5 cores. A longer interval for large clusters was therefore not built.
 
 An insert has no previous row, and so needs no seek in principle. So the key log also keeps small inserted rows, and the read builds no patches, which it never used. At 3,000 transfers/s that

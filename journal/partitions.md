@@ -54,7 +54,7 @@ The segment files of the loaded days were gone about 2 minutes after the last dr
 
 `scripts/measure-retention` has these cases.
 
-- **Turnover, 30 minutes:** [the manual](../docs/performance.md#retention) has the figures. Four of its 15 intervals had a transfer p99 of 270 to 470 ms, six minutes apart, on a host with a load above 100.
+- **Turnover, 30 minutes:** [the manual](figures-of-0.5.1.md#retention) has the figures. Four of its 15 intervals had a transfer p99 of 270 to 470 ms, six minutes apart, on a host with a load above 100.
   In a run of 13 minutes such stalls came at other distances, and in 6 minutes on a quieter host there was none after its neighbors had loaded their data. Their cause is not established.
 - **Reads of 90 partitions** on that quieter host took 1.02, 1.15, 1.28, 2.39 and 1.90 times as long as in one table: the whole key, the newest 20 rows, and the newest 5, 50 and all 90 of one `id`.
   The 50 rows took two requests. With a first request for 54 partitions, the CPU time of the second is saved. The ratios were then 2.05 and, for the unchanged 90 rows, 2.50, on a busy host.
