@@ -14,9 +14,10 @@ import (
 // readPlan tells what a window reads of each source.
 type readPlan struct {
 	// changed gives its changes. deleted gives a delete for each row before the window, and inserted an insert for each row after it.
-	// filled gives an update of source.filledOrdinals for each row after it.
-	changed, deleted, inserted, filled sourceMap
-	comparisons                        []comparison
+	// filled gives an update of source.filledOrdinals for each row after it, and filledBefore for each row before it.
+	changed, deleted, inserted, filled, filledBefore sourceMap
+	comparisons                                      []comparison
+	crossings                                        []filterCrossing
 	// addedTargets has the copies of tables with which a part of the commit is sent: without their new key, or with their earlier types.
 	addedTargets []*table
 	// err, if set, tells why no messages can describe the commit.
@@ -24,7 +25,7 @@ type readPlan struct {
 }
 
 func newReadPlan() *readPlan {
-	return &readPlan{changed: sourceMap{}, deleted: sourceMap{}, inserted: sourceMap{}, filled: sourceMap{}}
+	return &readPlan{changed: sourceMap{}, deleted: sourceMap{}, inserted: sourceMap{}, filled: sourceMap{}, filledBefore: sourceMap{}}
 }
 
 func (m sourceMap) add(added *source) { m[added.getPrefix()] = added }
@@ -145,7 +146,8 @@ func planTable(plan *readPlan, versions []catalog.RetiredTable, from, to *source
 	}
 	// The subscriber may lack a key that the commit declares, and lacks the values of one that it fills.
 	declaresKey := from != nil && !to.hasKeyOf(from) && (len(versions) == 1 || publication.ListKeyIDs(from.Table) == nil)
-	if declaresKey || slices.ContainsFunc(versions, func(version catalog.RetiredTable) bool { return fillsKey(version, to) }) {
+	stableIDs := listStableColumnIDs(from, to)
+	if declaresKey || fillsKey(stableIDs, to) || slices.ContainsFunc(versions, func(version catalog.RetiredTable) bool { return fillsKey(version.FilledColumnIDs, to) }) {
 		to.target = new(*to.target)
 		to.target.identityOrdinals, plan.addedTargets = nil, append(plan.addedTargets, to.target)
 	}
@@ -159,15 +161,44 @@ func planTable(plan *readPlan, versions []catalog.RetiredTable, from, to *source
 		plan.err = sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "a transaction has converted the key of table %q before it was published and before any slot existed",
 			to.target.FormatName()).WithHint(copyAgainHint)
 	case deletesTruncatedRows && !isConverted, isRewrittenUnderSameKey && canDelete && to.target.publishes(catalog.PublishInsert):
-		plan.deleted.add(deleted)
+		if plan.deleted.add(deleted); publication.ListKeyIDs(to.Table) == nil {
+			planStableColumns(plan, from, to, stableIDs)
+		}
 		plan.inserted.add(to.withStored(last, 0))
 	case isTruncated && !deletesTruncatedRows:
 		if plan.inserted.add(to.withStored(last, 0)); from != nil {
 			plan.changed.add(getEarlyChanges(plan, first, from, to, -1))
 		}
+	case isConverted:
+		planSteps(plan, versions, from, to, stableIDs)
 	default:
-		planSteps(plan, versions, from, to)
+		planStableColumns(plan, from, to, stableIDs)
+		planSteps(plan, versions, from, to, nil)
 	}
+}
+
+// listStableColumnIDs returns the columns that the commit adds to from, which may be nil, with a default such as now().
+func listStableColumnIDs(from, to *source) (ids []schema.ColumnID) {
+	for i := 0; from != nil && from.target.ID == to.target.ID && i < len(to.Table.Columns); i++ {
+		if to.target.Table.Columns[i].IsAddedWithStableDefault && from.target.Table.FindColumnByID(to.target.Table.Columns[i].ID) < 0 {
+			ids = append(ids, to.Table.Columns[i].ID)
+		}
+	}
+	return ids
+}
+
+// planStableColumns plans the values of stableIDs for a commit that converts no key. They precede the commit's own changes,
+// which may find their rows by them. After a rewrite, the earlier rows may not fit the table, so a table with a key gets them last.
+func planStableColumns(plan *readPlan, from, to *source, stableIDs []schema.ColumnID) {
+	if len(stableIDs) == 0 {
+		return
+	} else if len(to.versions) > 1 && to.target.identityOrdinals != nil {
+		planFilledColumns(plan.filled, to.withStored(to.versions[len(to.versions)-1].Relation, 1), stableIDs)
+		return
+	}
+	previous := to.withStored(from.Relation, -len(to.versions))
+	previous.isLossy, previous.isFoundByKey = true, to.hasKeyOf(from) && publication.ListKeyIDs(to.Table) != nil
+	planFilledColumns(plan.filledBefore, previous, stableIDs)
 }
 
 func isKeyConverted(version catalog.RetiredTable) bool { return version.IsKeyConverted }
@@ -175,21 +206,27 @@ func isKeyConverted(version catalog.RetiredTable) bool { return version.IsKeyCon
 func isConversionMixed(version catalog.RetiredTable) bool { return version.IsConversionMixed }
 
 // planSteps plans the writes between the conversions of a key. A subscriber converts its keys itself, as it must for PostgreSQL.
-// It cannot repeat a volatile expression, so the values of those precede the next writes.
-func planSteps(plan *readPlan, versions []catalog.RetiredTable, from, to *source) {
+// It cannot repeat a volatile expression, so the values of those precede the next writes. Those of stableIDs follow the first conversion.
+func planSteps(plan *readPlan, versions []catalog.RetiredTable, from, to *source, stableIDs []schema.ColumnID) {
 	// Until the last conversion of the key, the updates of another rewrite would have keys that the subscriber has converted already.
 	isOmitted := func(i int) bool {
 		return versions[i].IsKeyConverted || versions[i+1].IsUnwritten && slices.ContainsFunc(versions[i+1:], isKeyConverted)
 	}
 	var filledIDs []schema.ColumnID
-	for start := 0; start < len(versions); {
+	// The rewrites of versions[firstOmitted:start] are omitted, and no write lies between them.
+	for start, firstOmitted := 0, 0; start < len(versions); {
 		end := start
 		for end < len(versions)-1 && !isOmitted(end) {
 			end++
 		}
 		if start < end || end == len(versions)-1 {
-			planFilledColumns(plan, to.withStored(versions[start].Relation, start+1-len(versions)), filledIDs)
-			filledIDs = nil
+			rewritten := to.withStored(versions[start].Relation, start+1-len(versions))
+			if start > 0 {
+				filledIDs, stableIDs = append(filledIDs, stableIDs...), nil
+				planFilledColumns(plan.filled, rewritten, filledIDs)
+				planCrossing(plan, firstOmitted, start, from, rewritten)
+			}
+			filledIDs, firstOmitted = nil, end
 		}
 		filledIDs = append(filledIDs, versions[end].FilledColumnIDs...)
 		step := end + 1 - len(versions)
@@ -198,7 +235,10 @@ func planSteps(plan *readPlan, versions []catalog.RetiredTable, from, to *source
 		case len(versions) == 1:
 			plan.changed.add(current)
 		case end == 0:
-			plan.changed.add(getEarlyChanges(plan, versions[0].Relation, from, to, step))
+			early := getEarlyChanges(plan, versions[0].Relation, from, to, step)
+			if plan.changed.add(early); to.target.identityOrdinals == nil {
+				early.clearColumns(stableIDs) // The subscriber finds its rows by them, and gets their values only after the conversion.
+			}
 		case start == 0:
 			previous := to.withStored(versions[0].Relation, step)
 			previous.isLossy = true
@@ -213,20 +253,20 @@ func planSteps(plan *readPlan, versions []catalog.RetiredTable, from, to *source
 	}
 }
 
-// fillsKey reports whether the rewrite of version has filled a column of the key of to.
-func fillsKey(version catalog.RetiredTable, to *source) bool {
-	return slices.ContainsFunc(to.target.identityOrdinals, func(ordinal int) bool { return slices.Contains(version.FilledColumnIDs, to.Table.Columns[ordinal].ID) })
+// fillsKey reports whether filledIDs has a column of the key of to.
+func fillsKey(filledIDs []schema.ColumnID, to *source) bool {
+	return slices.ContainsFunc(to.target.identityOrdinals, func(ordinal int) bool { return slices.Contains(filledIDs, to.Table.Columns[ordinal].ID) })
 }
 
-// planFilledColumns plans an update from NULL for the columns of rewritten with filledIDs.
-func planFilledColumns(plan *readPlan, rewritten *source, filledIDs []schema.ColumnID) {
+// planFilledColumns adds to filled an update from NULL for the columns of rewritten with filledIDs.
+func planFilledColumns(filled sourceMap, rewritten *source, filledIDs []schema.ColumnID) {
 	for _, ordinal := range rewritten.target.ordinals {
 		if slices.Contains(filledIDs, rewritten.Table.Columns[ordinal].ID) {
 			rewritten.filledOrdinals = append(rewritten.filledOrdinals, ordinal)
 		}
 	}
 	if len(rewritten.filledOrdinals) > 0 {
-		plan.filled.add(rewritten)
+		filled.add(rewritten)
 	}
 }
 

@@ -41,8 +41,10 @@ type source struct {
 	step int
 	// omitsInserts is set for a partition whose new parent gets those.
 	omitsInserts bool
-	// filledOrdinals is set for readPlan.filled. It has the published columns that are still NULL at a subscriber.
+	// filledOrdinals is set for readPlan.filled and filledBefore. It has the published columns that are still NULL at a subscriber.
 	filledOrdinals []int
+	// isFoundByKey is set if a subscriber finds those rows by their unchanged primary key, also with REPLICA IDENTITY FULL.
+	isFoundByKey bool
 }
 
 // sourceMap has sources by their key prefixes.
@@ -89,6 +91,15 @@ func (s *source) withStored(stored *catalog.Relation, step int) *source {
 		}
 	}
 	return &converted
+}
+
+// clearColumns makes the columns with ids NULL in each row of s, which is a result of withStored.
+func (s *source) clearColumns(ids []schema.ColumnID) {
+	for i, column := range s.Table.Columns {
+		if slices.Contains(ids, column.ID) {
+			s.ordinals[i], s.missingValues[i] = -1, types.Null
+		}
+	}
 }
 
 // useStoredTypes gives s, which has every column in stored, a copy of its target with the types of stored. It returns false if none differs.
@@ -139,6 +150,13 @@ func keepsColumn(previous, next *schema.Table, ordinal int) bool {
 	column := previous.Columns[ordinal]
 	nextOrdinal := next.FindColumnByID(column.ID)
 	return nextOrdinal >= 0 && (hasSameValues(column.Type, next.Columns[nextOrdinal].Type) || column.Type.IsSameEnum(next.Columns[nextOrdinal].Type))
+}
+
+// isFilteredBy reports whether a filter of the target reads the column of s with the ID id.
+func (s *source) isFilteredBy(id schema.ColumnID) bool {
+	return slices.ContainsFunc(s.target.filters, func(f filter) bool {
+		return f.condition != nil && slices.Contains(f.condition.Columns(), s.Table.FindColumnByID(id))
+	})
 }
 
 func (s *source) hasKeyOf(previous *source) bool {

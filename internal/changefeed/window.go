@@ -110,6 +110,13 @@ func (w *window) readPlan(ctx context.Context, stores changeReader, plan *readPl
 	}
 	if err := readSources(plan.filled, 0, w.throughTS, false); err != nil {
 		return err
+	} else if err := readSources(plan.filledBefore, 0, w.afterTS, false); err != nil {
+		return err
+	}
+	for _, next := range plan.crossings {
+		if err := w.readCrossing(ctx, stores, next); err != nil {
+			return err
+		}
 	}
 	for _, next := range plan.comparisons {
 		if err := w.compare(ctx, stores, next); err != nil {

@@ -89,6 +89,14 @@ func (e *Expr) IsVolatile() bool {
 	return e.Contains(func(node *Expr) bool { return node.Function != nil && node.Function.Volatility == Volatile })
 }
 
+// IsRepeatable reports whether another server with the same settings gets the same values from e: it reads no clock and no state of the session.
+// A column of text is assumed to have no word such as 'today'.
+func (e *Expr) IsRepeatable() bool {
+	return !e.IsVolatile() && e.IsSerializable() && !e.Contains(func(node *Expr) bool {
+		return node.Function != nil && node.Function.clockReading != 0 || node.Kind == KindCast && node.IsRowIndependent() && node.ListClockReadings() != 0
+	})
+}
+
 // IsRowIndependent reports whether e has one value for all rows of an execution,
 // so that it can serve as a key bound.
 func (e *Expr) IsRowIndependent() bool {

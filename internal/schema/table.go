@@ -53,6 +53,10 @@ type Column struct {
 	// MissingValue is the value of the column in rows written before the column
 	// was added. It is constant for the lifetime of ID.
 	MissingValue types.Datum
+	// IsAddedWithStableDefault is set if ADD COLUMN has given the existing rows one value that another server cannot repeat, as now() does.
+	IsAddedWithStableDefault bool `cbor:",omitempty"`
+	// ConversionVersion is the Table.Version that has last computed the column with a USING other than a cast, or 0.
+	ConversionVersion Version `cbor:",omitempty"`
 }
 
 // IsConstraintNamed reports whether the index belongs to the constraint called name.

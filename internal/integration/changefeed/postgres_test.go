@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/integration/harness"
+	"tessel/internal/knownbug"
 	"tessel/internal/pgtest"
 	"tessel/internal/testcluster"
 )
@@ -126,4 +127,19 @@ func TestPgRecvlogicalResumesAfterItsEndPosition(t *testing.T) {
 	require.Contains(t, runProgram("pg_dump", "--schema-only"), "ALTER PUBLICATION notes ADD TABLE ONLY public.notes (id, body) WHERE ((id > 0));")
 	require.Contains(t, runProgram("psql", "--no-psqlrc", "--command", `\dRp+`), `"public.notes" (id, body) WHERE (id > 0)`)
 	require.Contains(t, runProgram("psql", "--no-psqlrc", "--command", `\d notes`), `"notes" (id, body) WHERE (id > 0)`)
+}
+
+func TestDumpOfARowFilterWithAnEnumLoadsIntoPostgreSQL(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K1395", "invalid publication WHERE expression") {
+		return
+	}
+	f := harness.StartFixture(t, testcluster.Options{MetaCount: 1})
+	f.First.Run(`CREATE TYPE status AS ENUM ('settled'); CREATE TABLE payments (id int PRIMARY KEY, status status);
+		CREATE PUBLICATION settled FOR TABLE payments WHERE (status = 'settled')`)
+	dump, err := exec.CommandContext(t.Context(), pgtest.FindProgram(t, "pg_dump"), "--no-owner", f.ServeOnLoopback("gateway-2")).Output()
+	require.NoError(t, err)
+	load := exec.CommandContext(t.Context(), pgtest.FindProgram(t, "psql"), "-Xq", "-v", "ON_ERROR_STOP=1", pgtest.Start(t).URL)
+	load.Stdin = bytes.NewReader(dump)
+	output, err := load.CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }

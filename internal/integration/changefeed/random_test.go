@@ -17,7 +17,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "the first seed of TestRandomChangesKeepASubscriberEqual")
-	seedCount = flag.Uint64("seeds", 12, "the number of its seeds")
+	seedCount = flag.Uint64("seeds", 16, "the number of its seeds")
 )
 
 const (
@@ -58,8 +58,11 @@ type changeGenerator struct {
 	hasDeletes              bool
 	filter, publicationName string
 	hasPublication          bool
-	lastNumber              int
-	commit                  *generatedCommit
+	// hasStableDefaults lets it replace columns. unfilledColumns has the new ones, which the subscriber leaves NULL.
+	hasStableDefaults bool
+	unfilledColumns   []string
+	lastNumber        int
+	commit            *generatedCommit
 }
 
 func (g *changeGenerator) takeNumber() int {
@@ -78,7 +81,7 @@ func (g *changeGenerator) createPublication() {
 	}
 	actions := map[bool]string{true: "insert, update, delete, truncate", false: "insert, update"}[g.hasDeletes]
 	g.publicationName, g.hasPublication = fmt.Sprint("ledger_", g.IntN(2)*g.takeNumber()), true
-	g.add("DROP PUBLICATION IF EXISTS %s; CREATE PUBLICATION %[1]s FOR TABLE %s WITH (publish_via_partition_root, publish = '%s')",
+	g.add("DROP PUBLICATION IF EXISTS %s; CREATE PUBLICATION %[1]s FOR TABLE %s WITH (publish_via_partition_root, publish = \"%s\")",
 		g.publicationName, strings.ReplaceAll(strings.Join(members, ", "), " WHERE (true)", ""), actions)
 }
 
@@ -129,10 +132,21 @@ func (g *changeGenerator) write(table *generatedTable, day int) {
 func (g *changeGenerator) changeSchema(table *generatedTable) {
 	name, choice := table.name, g.IntN(6)
 	switch {
+	case choice == 0 && g.hasStableDefaults && len(g.commit.statements) == 0:
+		amountName := fmt.Sprint("amount_", g.takeNumber())
+		g.add("ALTER TABLE %s DROP %s, ADD %s int DEFAULT length(current_user)", name, table.amountName, amountName)
+		table.amountName, table.hasTextAmount, table.isWritten = amountName, false, true
+		g.unfilledColumns = append(g.unfilledColumns, name+"."+amountName)
+		g.commit.migrations = append(g.commit.migrations, func(tables map[string]*modelTable) {
+			tables[name].amountName = amountName
+			for _, row := range tables[name].rows {
+				delete(row, "amount")
+			}
+		})
 	case choice == 0:
 		amountName := fmt.Sprint("amount_", g.takeNumber())
 		g.add("ALTER TABLE %s RENAME %s TO %s", name, table.amountName, amountName)
-		table.amountName = amountName
+		table.amountName, g.unfilledColumns = amountName, append(g.unfilledColumns, name+"."+amountName)
 		g.commit.migrations = append(g.commit.migrations, func(tables map[string]*modelTable) { tables[name].amountName = amountName })
 	case (choice == 1 || choice == 2) && !table.isWritten && !table.hasTextAmount:
 		column, modelColumn := table.amountName, "amount"
@@ -226,6 +240,11 @@ func TestRandomChangesKeepASubscriberEqual(t *testing.T) {
 
 func checkRandomChanges(t *testing.T, f harness.Fixture, seed uint64) {
 	g := &changeGenerator{Rand: rand.New(rand.NewPCG(seed, 0)), writer: f.First, hasDeletes: seed%4 != 3, filter: []string{"true", "true", "id % 2 = 0"}[seed%3]}
+	if g.hasStableDefaults = seed%16 >= 12; g.hasStableDefaults {
+		// Each conversion of id moves rows across the filter. The dates differ by 1 day, or by 31 if the month came first.
+		g.filter = "id % 3 <> ('02/01/2000'::date - '2000-01-01') / 31"
+		f.First.Run("SET DateStyle = 'ISO, DMY'")
+	}
 	models := map[string]*modelTable{}
 	for i, name := range []string{"keyed", "keyed_days", "keyless", "keyless_days"} {
 		table := &generatedTable{name: name, amountName: "amount", hasKey: i < 2, isPartitioned: i%2 == 1}
@@ -243,6 +262,9 @@ func checkRandomChanges(t *testing.T, f harness.Fixture, seed uint64) {
 	}
 
 	c := openConsumer(f, "gateway-2")
+	if g.hasStableDefaults {
+		c.run(fmt.Sprintf("SET tessel.unfilled_columns = '%s'", strings.Join(g.unfilledColumns, ",")))
+	}
 	require.NoError(t, c.Start(t.Context(), "warehouse", 0, g.publicationName))
 	transactions, _ := c.receiveAll()
 	for _, commit := range commits {

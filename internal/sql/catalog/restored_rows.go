@@ -66,6 +66,7 @@ func (r *Restoration) translateTable(old *schema.Table) *schema.Table {
 	}
 	for i, column := range table.Columns {
 		table.Columns[i].MissingValue = r.translateValue(column, column.MissingValue)
+		table.Columns[i].ConversionVersion = 0 // It may exceed the versions that this cluster assigns next.
 	}
 	return table
 }

@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/schema"
+	"tessel/internal/types"
 )
 
 // RetiredTable is a table under a key prefix that a commit has replaced or dropped. The prefix has the rows from just before that
@@ -20,21 +22,32 @@ type RetiredTable struct {
 	FilledColumnIDs []schema.ColumnID
 	// LabelInsertions has each column that keeps its enum in the rewrite, with the index of the label that the rewrite inserts, or else the number of labels.
 	LabelInsertions map[schema.ColumnID]int
+	// Conversions has each column that the rewrite has computed, with its encoded Conversion, or with no bytes if it has none. Release 0.5.2 has left it nil.
+	Conversions map[schema.ColumnID][]byte
+}
+
+// Conversion repeats the computation of a column in a rewrite.
+type Conversion struct {
+	// Value takes a row of the RetiredTable.
+	Value     *expr.Expr
+	TimeZone  expr.TimeZone
+	DateOrder types.DateOrder
 }
 
 // retirementRecord is the value in droppedTableID for the rows of a table. Earlier releases have written empty ones.
 type retirementRecord struct {
 	Definition        []byte
-	IsKeyConverted    bool                    `cbor:",omitempty"`
-	IsUnwritten       bool                    `cbor:",omitempty"`
-	FilledColumnIDs   []schema.ColumnID       `cbor:",omitempty"`
-	IsConversionMixed bool                    `cbor:",omitempty"`
-	LabelInsertions   map[schema.ColumnID]int `cbor:",omitempty"`
+	IsKeyConverted    bool                       `cbor:",omitempty"`
+	IsUnwritten       bool                       `cbor:",omitempty"`
+	FilledColumnIDs   []schema.ColumnID          `cbor:",omitempty"`
+	IsConversionMixed bool                       `cbor:",omitempty"`
+	LabelInsertions   map[schema.ColumnID]int    `cbor:",omitempty"`
+	Conversions       map[schema.ColumnID][]byte `cbor:",omitempty"`
 }
 
 // RetireTable schedules the deletion of the table's rows. A later call for the same prefix replaces the description.
 func (e *Editor) RetireTable(table RetiredTable) error {
-	record := retirementRecord{[]byte(table.encoded), table.IsKeyConverted, table.IsUnwritten, table.FilledColumnIDs, table.IsConversionMixed, table.LabelInsertions}
+	record := retirementRecord{[]byte(table.encoded), table.IsKeyConverted, table.IsUnwritten, table.FilledColumnIDs, table.IsConversionMixed, table.LabelInsertions, table.Conversions}
 	return writeValue(e.transaction, newSystemKey(droppedTableID, table.Table.ID), record)
 }
 
@@ -51,6 +64,6 @@ func DecodeRetiredTable(value []byte) (table RetiredTable, err error) {
 		}
 	}
 	table.IsKeyConverted, table.IsUnwritten, table.FilledColumnIDs = record.IsKeyConverted, record.IsUnwritten, record.FilledColumnIDs
-	table.IsConversionMixed, table.LabelInsertions = record.IsConversionMixed, record.LabelInsertions
+	table.IsConversionMixed, table.LabelInsertions, table.Conversions = record.IsConversionMixed, record.LabelInsertions, record.Conversions
 	return table, err
 }

@@ -95,12 +95,17 @@ func (c ComputedValues) ReadsColumn(ordinal int) bool {
 }
 
 // CheckConversion fails unless node, the USING of a change of type, yields one value from a row of table alone.
-func CheckConversion(catalog Catalog, table *schema.Table, node *pg.Node) (isVolatile bool, err error) {
+func CheckConversion(catalog Catalog, table *schema.Table, node *pg.Node) (isRepeatable bool, err error) {
 	conversion, err := runBinder(catalog, "", nil, func(b *binder) *expr.Expr {
 		s, _ := b.builder.enterRowScope(table, "transform expressions")
 		return rejectParameters(b.bindExpression(s, node))
 	})
-	return err == nil && conversion.IsVolatile(), err
+	return err == nil && conversion.IsRepeatable(), err
+}
+
+// BindConversion returns the value that node, an expression over a row of table, gives to column.
+func BindConversion(catalog Catalog, table *schema.Table, node *pg.Node, column schema.Column) (*expr.Expr, error) {
+	return runBinder(catalog, "", nil, func(b *binder) *expr.Expr { return b.values.coerceToColumn(b.bindRowExpression(table, node), column) })
 }
 
 // bindRowExpression returns node as an expression over a row of table.

@@ -251,6 +251,7 @@ func (b *tableBuilder) addColumnToRows(ctx context.Context, definition *pg.Colum
 	if defaultValue.IsVolatile() {
 		b.rowChange.filledIDs = append(b.rowChange.filledIDs, column.ID)
 	}
+	column.IsAddedWithStableDefault = !defaultValue.IsVolatile() && !defaultValue.IsRepeatable()
 	if defaultValue.IsVolatile() || column.Generated != "" || column.Domain.HasConstraints() {
 		b.rowChange.needsRewrite = true
 		return nil

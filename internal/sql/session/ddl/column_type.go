@@ -65,14 +65,16 @@ func (b *tableBuilder) changeColumnType(name string, definition *pg.ColumnDef) e
 		b.revalidateForeignKeys(next.ID)
 	}
 	if conversion != nil {
-		if isVolatile, err := planner.CheckConversion(b.Catalog, b.rowChange.previous, conversion); err != nil {
+		if isRepeatable, err := planner.CheckConversion(b.Catalog, b.rowChange.previous, conversion); err != nil {
 			return err
-		} else if isVolatile {
+		} else if !isRepeatable {
 			b.rowChange.filledIDs = append(b.rowChange.filledIDs, next.ID)
 		}
 	}
-	if (conversion == nil || isPlainConversion(conversion, name, definition.TypeName)) && isWidening(previous.Type, next.Type) &&
-		(!next.Domain.HasConstraints() || next.Domain.IsSame(previous.Domain)) {
+	isPlain := conversion == nil || isPlainConversion(conversion, name, definition.TypeName)
+	if !isPlain && !isConversionThroughText(conversion, name) {
+		b.table.Columns[ordinal].ConversionVersion = b.table.Version
+	} else if isPlain && types.IsWidening(previous.Type, next.Type) && (!next.Domain.HasConstraints() || next.Domain.IsSame(previous.Domain)) {
 		return nil
 	}
 	b.table.Columns[ordinal].MissingValue, b.rowChange.needsRewrite = types.Null, true
@@ -107,7 +109,7 @@ func (b *tableBuilder) retypeColumn(ordinal int, next schema.Column, change *row
 			change.outdatedIDs = append(change.outdatedIDs, b.relation.ID)
 		}
 	}
-	if !isWidening(column.Type, next.Type) {
+	if !types.IsWidening(column.Type, next.Type) {
 		if err := planner.PinLiterals(b.Catalog, b.Environment, b.table, ordinal, next.Type); err != nil {
 			return err
 		}
@@ -155,21 +157,8 @@ func isPlainConversion(conversion *pg.Node, columnName string, target *pg.TypeNa
 		parser.IsSameTree(conversion, &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: column, TypeName: target}}})
 }
 
-// isWidening reports whether target has every value of source, in the same stored form.
-func isWidening(source, target types.Type) bool {
-	isText := func(t types.Type) bool {
-		return !t.IsArray && (t.Kind == types.KindText || t.Kind == types.KindVarchar)
-	}
-	sourcePrecision, sourceScale, hasSourcePrecision := source.PrecisionAndScale()
-	targetPrecision, targetScale, hasTargetPrecision := target.PrecisionAndScale()
-	switch {
-	case isText(source) && isText(target):
-		return target.MaxLength() == 0 || source.MaxLength() > 0 && source.MaxLength() <= target.MaxLength()
-	case source.IsInteger() && target.IsInteger():
-		return source.Size() <= target.Size()
-	case hasSourcePrecision && hasTargetPrecision && !source.IsArray && !target.IsArray:
-		return sourceScale == targetScale && sourcePrecision <= targetPrecision
-	default:
-		return source == target
-	}
+// isConversionThroughText reports whether the expression of USING has the form column::text::type, as between two enums. A subscription reads a pending value so too.
+func isConversionThroughText(conversion *pg.Node, columnName string) bool {
+	inner := conversion.GetTypeCast().GetArg().GetTypeCast()
+	return inner != nil && slices.Equal(parser.ListNames(inner.TypeName.Names), []string{"text"}) && parser.IsSameTree(inner.Arg, newColumnReference(columnName))
 }

@@ -148,6 +148,9 @@ func (c parentChange) changeColumn(b *tableBuilder, ordinal int, old, next schem
 		if err := c.requirePartitions(); err != nil {
 			return err
 		}
+		if next.ConversionVersion != old.ConversionVersion {
+			column.ConversionVersion = b.table.Version
+		}
 		return b.retypeColumn(ordinal, next, c.action.rowChange)
 	case next.Name != old.Name:
 		if err := c.requirePartitions(); err != nil {

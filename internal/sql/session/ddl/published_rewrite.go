@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/fxamacker/cbor/v2"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/changefeed/publication"
@@ -34,6 +35,7 @@ func (e *Executor) RetireRewrittenTables(
 		err = e.Editor.RetireTable(catalog.RetiredTable{
 			Relation: rewrite.Previous, IsKeyConverted: convertsKey && isSeparated, IsConversionMixed: convertsKey && !isSeparated,
 			IsUnwritten: isUnwritten, FilledColumnIDs: rewrite.filledIDs, LabelInsertions: mapLabelInsertions(rewrite.Previous.Table, current.Table),
+			Conversions: e.encodeConversions(rewrite, current.Table),
 		})
 		if err == nil && convertsKey && isSeparated && !isCommitNext {
 			err = e.copyTable(ctx, current)
@@ -43,6 +45,27 @@ func (e *Executor) RetireRewrittenTables(
 		}
 	}
 	return nil
+}
+
+// encodeConversions returns catalog.RetiredTable.Conversions for the rewrite that results in current.
+func (e *Executor) encodeConversions(rewrite Rewrite, current *schema.Table) map[schema.ColumnID][]byte {
+	const maxConversionBytes = 64 << 10
+	conversions := map[schema.ColumnID][]byte{}
+	for _, column := range current.Columns {
+		node, isSet := rewrite.values[column.ID]
+		if !isSet || column.Generated != "" {
+			continue
+		}
+		conversions[column.ID] = nil
+		// The rewrite has succeeded, so an error must not fail its statement. It ends only a stream whose filter needs the value.
+		if value, err := planner.BindConversion(e.Catalog, rewrite.Previous.Table, node, column); err == nil && value.IsRepeatable() {
+			encoded, err := cbor.Marshal(catalog.Conversion{Value: value, TimeZone: e.Environment.TimeZone, DateOrder: e.Environment.DateOrder})
+			if err == nil && len(encoded) <= maxConversionBytes {
+				conversions[column.ID] = encoded
+			}
+		}
+	}
+	return conversions
 }
 
 // mapLabelInsertions returns catalog.RetiredTable.LabelInsertions for the statement that turns previous into current.

@@ -39,7 +39,7 @@ type rowChange struct {
 	outdatedIDs  []keys.TableID
 	// values has, by ID, the expressions over the previous row for the new and the converted columns.
 	values map[schema.ColumnID]*pg.Node
-	// filledIDs has the columns that get their values from a volatile default or USING.
+	// filledIDs has the columns that get their values from a volatile default, or from a USING that is not repeatable.
 	filledIDs []schema.ColumnID
 }
 
