@@ -3,7 +3,6 @@ package subscription
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"tessel/internal/types"
 )
@@ -83,21 +82,4 @@ func (t ColumnType) isStorableIn(localType types.Type) bool {
 	default:
 		return localType.OID() == t.Builtin.OID() && (localType.Modifier == 0 || localType.Modifier == t.Builtin.Modifier)
 	}
-}
-
-// WidenColumn returns column, which is that of a pending change, with the wider integer type that it has in t by now. t may be nil.
-// That type reads the same text. If the change of type has also converted the values, the comparison after its rewrite fails.
-// That comparison would miss a row that only an archive keeps, so such a table is not widened.
-func (t *PublishedTable) WidenColumn(column Column) Column {
-	integerTypes := []types.Type{types.Int2, types.Int4, types.Int8}
-	rank := slices.Index(integerTypes, column.Type.Builtin)
-	if t == nil || rank < 0 || t.keepsRemovedRows() {
-		return column
-	}
-	for _, current := range t.Columns {
-		if current.Name == column.Name && slices.Index(integerTypes, current.Type.Builtin) > rank {
-			return current
-		}
-	}
-	return column
 }

@@ -35,6 +35,8 @@ type Verdict struct {
 	State catalog.SourceTable
 	// Gap is nil unless the stream lacks changes of the table.
 	Gap *sqlerror.Error
+	// Warning has the cause and the remedy of State.IsRewritePending.
+	Warning string
 }
 
 // FormatCopyHint returns the remedy that works for any table of a stopped subscription.
@@ -73,6 +75,7 @@ func (c *Comparison) AdoptTable(table *PublishedTable) catalog.SourceTable {
 		return state
 	}
 	state.LocalID, state.LocalColumnIDs, state.LocalTruncateCount = local.ID, mapLocalColumns(local, table), local.TruncateCount
+	state.LocalConversionVersion = GetConversionVersion(local)
 	for i, leaf := range state.Leaves {
 		class := c.Listing.classes[leaf.OID]
 		if partition := c.Snapshot.Lookup(class.Schema, class.Name); partition != nil && partition.GetParentID() == local.ID {
@@ -125,6 +128,7 @@ func (c *Comparison) CompareTable(ctx context.Context, previous catalog.SourceTa
 	t.next.LocalID, t.next.AcceptedLSN = cmp.Or(t.next.LocalID, previous.LocalID), previous.AcceptedLSN
 	t.next.MissingValues, t.next.AcceptedStorageID = previous.MissingValues, previous.AcceptedStorageID
 	t.next.LocalTruncateCount, t.next.IsRemainderUnverified = previous.LocalTruncateCount, previous.IsRemainderUnverified
+	t.next.LocalConversionVersion, t.next.MayLackRows, t.next.MayHaveOtherRows = previous.LocalConversionVersion, previous.MayLackRows, previous.MayHaveOtherRows
 	if gap := cmp.Or(CheckTarget(c.Snapshot, previous.LocalID, table.Schema, table.Name), CheckFollowable(previous, t.local, table), c.checkLeavesLogged(table)); gap != nil {
 		return Verdict{State: previous, Gap: gap}, nil
 	}
@@ -136,11 +140,11 @@ func (c *Comparison) CompareTable(ctx context.Context, previous catalog.SourceTa
 		}
 	}
 	t.spreadUnverified()
-	t.next.AllowsExtraRows = t.allowsExtraRows()
+	t.setAllowedDifferences()
 	// A state that differed only by its horizon would be stored after each change of any table.
 	unchanged := t.next
 	if unchanged.TransactionHorizon = previous.TransactionHorizon; t.isRewritePending || reflect.DeepEqual(unchanged, previous) {
-		return Verdict{State: unchanged}, nil
+		return Verdict{State: unchanged, Warning: t.warning}, nil
 	}
 	return Verdict{State: t.next}, nil
 }
@@ -158,6 +162,8 @@ type tableComparison struct {
 	isRewritePending bool
 	// isTableUnverified has all leaves compared.
 	isTableUnverified bool
+	// warning is that of the Verdict.
+	warning string
 }
 
 // movedLeaf has an index into the leaves of the published table.
@@ -279,7 +285,8 @@ const hasBegunEmptyQuery = `WITH RECURSIVE path (oid) AS (SELECT $1::oid UNION A
 // checkColumns leaves a column's previous state in place while the table here cannot receive it, since its next change stops the subscription.
 func (t *tableComparison) checkColumns(ctx context.Context) (string, error) {
 	t.next.Columns = nil
-	published, isPending := t.table.Columns, false
+	published := t.table.Columns
+	var pendingMismatch error
 	for _, state := range t.table.State.Columns {
 		index := slices.IndexFunc(t.previous.Columns, func(other catalog.SourceColumn) bool { return other.Number == state.Number })
 		var known catalog.SourceColumn
@@ -300,10 +307,13 @@ func (t *tableComparison) checkColumns(ctx context.Context) (string, error) {
 		case index >= 0 && !known.IsPublished:
 			return fmt.Sprintf("begun to publish its column %q", column.Name), nil
 		case mismatch != nil && (isRetyped || isRewritten):
-			if isPending = true; index >= 0 {
+			if pendingMismatch = mismatch; index >= 0 {
 				t.next.Columns = append(t.next.Columns, known)
 			}
 			continue
+		case mismatch != nil && t.previous.IsUnverified() && t.local != nil && GetConversionVersion(t.local) > t.previous.LocalConversionVersion:
+			// A conversion here has been reverted for the pending changes, and the comparison would omit its column.
+			pendingMismatch, t.next.IsRewritePending = mismatch, true
 		case isRewritten:
 			// If the column had to get the new type here too, the operator has repeated the conversion.
 			isConverted := local.Type == types.Text || local.Type.String() != column.Type.Name
@@ -312,6 +322,8 @@ func (t *tableComparison) checkColumns(ctx context.Context) (string, error) {
 				if isConverted, err = t.inspectMovedLeaves(ctx, state.Version); err != nil {
 					return "", err
 				}
+				// Without a new type, the stream does not show which changes precede the rewrite.
+				isConverted = isConverted || isConversionUnverifiable(t.previous, t.table, local)
 			}
 			if isConverted {
 				return fmt.Sprintf("rewritten it with a change of column %q", column.Name), nil
@@ -328,13 +340,31 @@ func (t *tableComparison) checkColumns(ctx context.Context) (string, error) {
 		}
 		t.next.Columns = append(t.next.Columns, state)
 	}
-	if isPending {
-		for _, leaf := range t.movedLeaves {
-			t.next.Leaves[leaf.index].FileNode = leaf.previousFileNode
-		}
-		t.movedLeaves, t.isRewritePending = nil, true
+	if pendingMismatch != nil {
+		return "", t.postponeRewrite(ctx, sqlerror.From(pendingMismatch))
 	}
 	return "", nil
+}
+
+// postponeRewrite keeps the previous files until the column of mismatch has changed here. A stop would leave the changes from before the rewrite
+// unapplied, and they may not fit the table afterwards. So the stream goes on, and the table is unreadable unless the new files have kept its rows.
+func (t *tableComparison) postponeRewrite(ctx context.Context, mismatch *sqlerror.Error) error {
+	// A scan that has found no kept row has read the whole leaf, and is not repeated.
+	t.next.IsRewritePending = t.next.IsRewritePending || t.previous.IsRewritePending
+	for _, leaf := range t.movedLeaves {
+		if t.next.Leaves[leaf.index].FileNode = leaf.previousFileNode; !t.next.IsRewritePending {
+			hasKeptRows, err := t.hasKeptRows(ctx, leaf.index)
+			if err != nil {
+				return err
+			}
+			t.next.IsRewritePending = !hasKeptRows
+		}
+	}
+	if t.movedLeaves, t.isRewritePending = nil, true; t.next.IsRewritePending {
+		t.warning = fmt.Sprintf("The publisher has rewritten table %s, which cannot be read while %s. Let the subscription catch up or stop first. %s",
+			t.table.FormatName(), mismatch.Message, mismatch.Hint)
+	}
+	return nil
 }
 
 func isTextOID(oid uint32) bool { return oid == types.Text.OID() || oid == types.Varchar.OID() }
@@ -393,15 +423,19 @@ func (t *tableComparison) spreadUnverified() {
 	}
 }
 
-// allowsExtraRows reports whether a migration has started the pending comparison of a table that keeps removed rows.
-// After any other cause, such as an unlogged period or a restored disk, an extra row may be the omitted change itself.
-func (t *tableComparison) allowsExtraRows() bool {
-	if !t.next.IsUnverified() || !t.table.keepsRemovedRows() {
-		return false
-	} else if t.previous.IsUnverified() {
-		return t.previous.AllowsExtraRows
+// setAllowedDifferences lets the comparison after a migration or a new file accept the effects of the actions that are not published.
+// After any other cause, such as a restored disk, such a difference may be the omitted change itself. So may an updated value after a migration.
+func (t *tableComparison) setAllowedDifferences() {
+	isMigrated := t.isTableUnverified || !slices.Equal(t.previous.Columns, t.next.Columns)
+	switch {
+	case !t.next.IsUnverified():
+	case t.previous.IsUnverified():
+		t.next.AllowsExtraRows, t.next.AllowsMissingRows = t.previous.AllowsExtraRows, t.previous.AllowsMissingRows
+		t.next.AllowsUpdatedRows = t.previous.AllowsUpdatedRows && !isMigrated
+	case isMigrated || t.movedLeaves != nil:
+		t.next.AllowsExtraRows, t.next.AllowsMissingRows = t.table.keepsRemovedRows(), !t.table.HasActions("i")
+		t.next.AllowsUpdatedRows = !t.table.HasActions("u") && !isMigrated
 	}
-	return t.isTableUnverified || !slices.Equal(t.previous.Columns, t.next.Columns)
 }
 
 // checkEnumLabels has the rows compared after ALTER TYPE ... RENAME VALUE. A new label may have been used under another name too,
@@ -441,7 +475,7 @@ func (t *PublishedTable) MapMissingValues(state catalog.SourceTable) map[string]
 func (t *tableComparison) checkFiles(ctx context.Context) (string, error) {
 	// Unless a column has changed, a new file comes from VACUUM FULL, TRUNCATE or SET LOGGED.
 	hasSameColumns, sendsTruncations := slices.Equal(t.previous.Columns, t.next.Columns), t.table.HasActions("t")
-	if hasSameColumns && (t.table.isNamed && !t.table.IsPartitioned || !sendsTruncations && !t.table.HasActions("iud")) {
+	if hasSameColumns && (t.table.isNamed && !t.table.IsPartitioned || !sendsTruncations && !t.table.HasActions("i")) {
 		return "", nil
 	}
 	for _, leaf := range t.movedLeaves {

@@ -54,6 +54,8 @@ type Listing struct {
 	// Tables is sorted by OID.
 	Tables  []PublishedTable
 	classes map[uint32]*classRow
+	// foreignKeys has the valid ones, by the OID of the referring table.
+	foreignKeys map[uint32][]foreignKeyRow
 	// transactionHorizon is the xmin of the snapshot.
 	transactionHorizon uint64
 }
@@ -185,6 +187,9 @@ func (s *Source) ListTables(ctx context.Context, publicationNames []string) (_ *
 		return nil, err
 	}
 	listing := &Listing{classes: rows.classes, transactionHorizon: rows.transactionHorizon}
+	if listing.foreignKeys, err = s.readForeignKeys(ctx); err != nil {
+		return nil, err
+	}
 	for oid := range rows.entries {
 		// The changes of a partition are those of its highest published ancestor.
 		ancestor := rows.classes[rows.classes[oid].ParentOID]
@@ -328,6 +333,7 @@ func (s *Source) ReadCatalogDigest(ctx context.Context, oids []uint32) (digest s
 			SELECT oid, xmin FROM pg_class WHERE relkind IN ('r', 'p') AND relpersistence <> 't'
 			UNION ALL SELECT oid, xmin FROM pg_publication
 			UNION ALL SELECT oid, xmin FROM pg_enum
+			UNION ALL SELECT oid, xmin FROM pg_constraint WHERE contype = 'f'
 			UNION ALL SELECT objid, xmin FROM pg_depend WHERE refclassid = 'pg_publication'::regclass
 			UNION ALL SELECT attrelid, xmin FROM pg_attribute WHERE attrelid = ANY($1::oid[]) AND attnum > 0
 		) AS versions (id, version)`, oids).Scan(&digest)

@@ -59,6 +59,7 @@ func (e *Executor) planRefresh(
 			return nil, err
 		}
 		table, verdict := catalog.SubscribedTable{SourceOID: published.OID, NeedsCopy: copiesData}, Verdict{State: comparison.AdoptTable(published)}
+		isFollowed := false
 		if index := slices.IndexFunc(subscription.Tables, func(known catalog.SubscribedTable) bool { return known.SourceOID == published.OID && !known.HasLeft }); index >= 0 {
 			table = subscription.Tables[index]
 			if state, isKnown := states[published.OID]; isKnown && !table.NeedsCopy {
@@ -66,13 +67,13 @@ func (e *Executor) planRefresh(
 					return nil, err
 				}
 				verdict.Gap = cmp.Or(verdict.Gap, checkNotEmptied(state, snapshot.Lookup(published.Schema, published.Name)))
+				isFollowed = verdict.Gap == nil && !verdict.State.IsUnverified() && !slices.Contains(snapshot.ListIncompleteCopies(subscription.ID), state.LocalID)
 			}
 		}
 		if !copiesData {
-			missingValues := verdict.State.MissingValues
-			verdict.State = comparison.AdoptTable(published)
-			verdict.State.AcceptedLSN, verdict.State.MissingValues = plan.refreshLSN, missingValues
-			_, verdict.State.AcceptedStorageID = getStorageIDRange(snapshot, published)
+			if verdict.State, err = comparison.acceptTable(ctx, verdict.State, published, plan.refreshLSN, isFollowed); err != nil {
+				return nil, err
+			}
 		}
 		if verdict.Gap != nil {
 			gaps[published.OID] = verdict.Gap.WithHint("%s", listing.ReviseCopyHints(verdict.Gap.Hint))
@@ -97,6 +98,22 @@ func (e *Executor) planRefresh(
 		}
 	}
 	return plan, nil
+}
+
+// acceptTable returns the state that copy_data = false gives a table at acceptedLSN. isFollowed is set if the stream has had all its changes up to previous.
+func (c *Comparison) acceptTable(ctx context.Context, previous catalog.SourceTable, table *PublishedTable, acceptedLSN uint64, isFollowed bool) (catalog.SourceTable, error) {
+	state := c.AdoptTable(table)
+	state.AcceptedLSN, state.MissingValues = acceptedLSN, previous.MissingValues
+	_, state.AcceptedStorageID = getStorageIDRange(c.Snapshot, table)
+	if isFollowed {
+		state.MayLackRows, state.MayHaveOtherRows = previous.MayLackRows, previous.MayHaveOtherRows
+		return state, nil
+	}
+	pageCount, err := c.Source.CountPages(ctx, table.State.Leaves)
+	if state.MayLackRows = pageCount > 0; err == nil {
+		state.MayHaveOtherRows, err = c.HasRow("SELECT 1 FROM " + table.FormatName() + " LIMIT 1")
+	}
+	return state, err
 }
 
 // switchPublications returns states with the memberships of listing for each table that changes publications without a gap. pgoutput evaluates a

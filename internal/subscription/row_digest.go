@@ -4,29 +4,24 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 
+	"tessel/internal/changefeed/publication"
 	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 )
 
-const (
-	// maxRowHashCount bounds the memory of a comparison that allows extra rows. A table with more rows on the publisher must be equal.
-	maxRowHashCount = 8 << 20
-	// rowHashesPerQuery is the number of row hashes that one scan of the table here looks for. At up to 21 bytes each, they fit the 8 MiB limit of a query.
-	rowHashesPerQuery = 1 << 18
-)
-
 // DigestQueries has the queries that return equal digests on both sides if the unverified leaves of a table have equal rows.
 type DigestQueries struct {
-	QuotedName, SourceSQL, LocalSQL string
-	// sourceHashSQL and localHashSQL return the column "hash" for each row.
-	sourceHashSQL, localHashSQL string
-	allowsExtraRows             bool
+	QuotedName string
+	// SourceSQL and localSQL return the column "hash" for each row.
+	SourceSQL, localSQL string
+	// cursorName is that of the publisher's sorted hashes. It is empty if neither side may have rows that the other lacks.
+	cursorName                         string
+	allowsExtraRows, allowsMissingRows bool
 }
 
 // PlanDigests returns the queries for table, whose state is state. isNeeded is false if no unverified leaf has a counterpart here.
@@ -37,17 +32,20 @@ func (c *Comparison) PlanDigests(state catalog.SourceTable, table *PublishedTabl
 	}
 	sourceScans, localScans := c.listUnverifiedScans(state, table, local)
 	// concat uses a type's output function, as the stream does, so a column may be text here. A column that does not match stops the next change.
-	rowText := "''"
+	rowText, keyIDs := "''", publication.ListKeyIDs(local.Table)
 	for _, column := range table.Columns {
-		if _, err := matchColumn(local, column); err == nil {
+		if received, err := matchColumn(local, column); err == nil && (!state.AllowsUpdatedRows || keyIDs == nil || slices.Contains(keyIDs, received.ID)) {
 			rowText += fmt.Sprintf(" || concat(%s IS NULL, %[1]s, ',')", pgx.Identifier{column.Name}.Sanitize())
 		}
 	}
-	sourceHashSQL, localHashSQL := formatHashQuery("convert_to("+rowText+", 'UTF8')", sourceScans, table.Filter), formatHashQuery(rowText, localScans, "true")
-	return DigestQueries{
-		QuotedName: table.FormatName(), SourceSQL: formatDigestQuery(sourceHashSQL), LocalSQL: formatDigestQuery(localHashSQL),
-		sourceHashSQL: sourceHashSQL, localHashSQL: localHashSQL, allowsExtraRows: state.AllowsExtraRows,
-	}, sourceScans != nil || localScans != nil
+	queries = DigestQueries{
+		QuotedName: table.FormatName(), SourceSQL: formatHashQuery("convert_to("+rowText+", 'UTF8')", sourceScans, table.Filter),
+		localSQL: formatHashQuery(rowText, localScans, "true"), allowsExtraRows: state.AllowsExtraRows, allowsMissingRows: state.AllowsMissingRows,
+	}
+	if state.AllowsExtraRows || state.AllowsMissingRows {
+		queries.cursorName = fmt.Sprint("row_hashes_", table.OID)
+	}
+	return queries, sourceScans != nil || localScans != nil
 }
 
 // listUnverifiedScans returns the FROM items of both sides. local is the table here.
@@ -98,31 +96,31 @@ func formatDigestQuery(hashSQL string) string {
 	return "SELECT concat(count(*), ' ', sum(hash)) AS digest FROM (" + hashSQL + ") AS hashes"
 }
 
-// MatchDigest reports whether the rows here, which hasRow queries, equal those of digest, or include them if extra rows are allowed.
-func (q DigestQueries) MatchDigest(digest *RowDigest, hasRow func(sql string) (bool, error)) (bool, error) {
-	isEqual, err := hasRow(fmt.Sprintf("SELECT 1 FROM (%s) AS digests WHERE digest = '%s'", q.LocalSQL, digest.Value))
-	if err != nil || isEqual || !q.allowsExtraRows || len(digest.rowHashes) > maxRowHashCount {
-		return isEqual, err
-	}
-	for hashes := range slices.Chunk(digest.rowHashes, rowHashesPerQuery) {
-		var elements []byte
-		for _, hash := range hashes {
-			elements = strconv.AppendInt(append(elements, ','), hash, 10)
-		}
-		hasAll, err := hasRow(fmt.Sprintf("SELECT 1 FROM (%s) AS hashes WHERE hash IN (SELECT unnest('{%s}'::int8[])) HAVING count(DISTINCT hash) = %d",
-			q.localHashSQL, elements[1:], len(hashes)))
-		if err != nil || !hasAll {
-			return false, err
-		}
-	}
-	return true, nil
+// LocalReader runs queries on this cluster.
+type LocalReader interface {
+	HasRow(sql string) (bool, error)
+	VisitIntegers(sql string, visit func(int64) error) error
 }
 
-// RowDigest is the result of DigestQueries.SourceSQL at one snapshot.
+// MatchDigest reports whether the rows here equal those of digest, or else one side has all rows of the other and q allows that. It takes each digest once.
+func (s *Source) MatchDigest(ctx context.Context, q DigestQueries, digest *RowDigest, local LocalReader) (bool, error) {
+	isMatch, err := local.HasRow(fmt.Sprintf("SELECT 1 FROM (%s) AS digests WHERE digest = '%s'", formatDigestQuery(q.localSQL), digest.Value))
+	if err != nil || q.cursorName == "" {
+		return isMatch, err
+	}
+	if !isMatch {
+		merge := hashMerge{source: s, cursorName: q.cursorName}
+		if err := merge.run(ctx, local, q.localSQL); err != nil {
+			return false, err
+		}
+		isMatch = q.allowsExtraRows && !merge.hasMissingRow || q.allowsMissingRows && !merge.hasExtraRow
+	}
+	return isMatch, s.closeCursor(ctx, q.cursorName)
+}
+
+// RowDigest is the digest of the publisher's rows at one snapshot.
 type RowDigest struct {
 	Value string
-	// rowHashes has the distinct hashes of the rows if the queries allow extra rows.
-	rowHashes []int64
 	// Flushed was read after the snapshot.
 	Flushed FlushPosition
 	// The snapshot lacks the transactions in runningIDs, and those from nextID on.
@@ -132,15 +130,19 @@ type RowDigest struct {
 	replayedLSN pglogrepl.LSN
 }
 
-// ReadRowDigest reads all rows that queries selects.
-func (s *Source) ReadRowDigest(ctx context.Context, queries DigestQueries) (*RowDigest, error) {
-	d, hashesSQL := &RowDigest{}, "NULL::int8[]"
-	if queries.allowsExtraRows {
-		hashesSQL = fmt.Sprintf("ARRAY(SELECT DISTINCT hash FROM (%s) AS hashes LIMIT %d)", queries.sourceHashSQL, maxRowHashCount+1)
+// ReadRowDigest reads all rows that queries selects. After an error, s may be in a transaction.
+func (s *Source) ReadRowDigest(ctx context.Context, queries DigestQueries) (_ *RowDigest, err error) {
+	d := &RowDigest{}
+	read := func() error {
+		return s.QueryRow(ctx, `SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE '0/0' END::text, pg_snapshot_xmax(pg_current_snapshot())::xid::text::oid,
+			ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::xid::text::oid), (`+formatDigestQuery(queries.SourceSQL)+")").
+			Scan(&d.replayedLSN, &d.nextID, &d.runningIDs, &d.Value)
 	}
-	err := s.QueryRow(ctx, `SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE '0/0' END::text, pg_snapshot_xmax(pg_current_snapshot())::xid::text::oid,
-		ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::xid::text::oid), (`+queries.SourceSQL+"), "+hashesSQL).
-		Scan(&d.replayedLSN, &d.nextID, &d.runningIDs, &d.Value, &d.rowHashes)
+	if queries.cursorName == "" {
+		err = read()
+	} else {
+		err = s.holdSortedHashes(ctx, queries.cursorName, queries.SourceSQL, read)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("reading the rows of table %s on the publisher: %w", queries.QuotedName, err)
 	}

@@ -6,8 +6,8 @@ Status: partly fixed
 - **Symptom:** See the table. The command of "After a loss of writes" also failed outside `public`.
 - **Cause:** Pages were not rewritten when a feature arrived, and summaries omitted the limits of their pages. That command quoted a name that `tessel.data_loss` has already quoted.
 - **Fix:** The pages that were wrong are corrected. "Run" means that the behavior was observed on real processes; the other rows come from reading the pages and the code.
-- **Still open:** X8 and X11 are broken promises. X10, X12, X13, X22 and X25 wait for other bugs.
-- **Test:** `TestListedNamesAcceptTheLossOfPartitionsAndOfTablesOutsidePublic` in `internal/integration/recovery`. X8 and X11 have no expected failure.
+- **Still open:** X11 is a broken promise, and so is a part of X8. X10, X12, X13, X22 and X25 wait for other bugs.
+- **Test:** `TestListedNamesAcceptTheLossOfPartitionsAndOfTablesOutsidePublic` in `internal/integration/recovery`. X8 has `TestForeignKeyStaysValidOnlyWhileThePublisherEnforcesIt` and the expected failure `TestForeignKeyCoversRowsThatClientsWriteIntoSubscribedTables` in `internal/integration/subscription`. X11 has none.
 
 | | Subject | State |
 | --- | --- | --- |
@@ -18,7 +18,7 @@ Status: partly fixed
 | X5 | Any other error has committed nothing | P3 names lost connections, and now sequences and procedures |
 | X6 | Only a gateway's own fault shares a locked row | Page corrected: any lost lock, such as after an outage of meta. The promise about commits agrees. |
 | X7 | A schema change loses no write, but a backfill misses rows | No contradiction: that backfill is the user's `UPDATE` in an older snapshot, as in PostgreSQL |
-| X8 | Valid foreign keys agree with the rows | **Broken:** a subscription checks none, and they stay valid. PostgreSQL does the same. |
+| X8 | Valid foreign keys agree with the rows | Mostly fixed: a key that the publisher does not enforce [becomes `NOT VALID`](../subscription-foreign-keys.md). **Broken** for rows that clients write into subscribed tables. |
 | X9 | Each snapshot equals the publisher | Agrees now: a table cannot be read while it is copied or ahead |
 | X10 | Any number of rows | Mostly fixed; the rest is [L35](L35.md) |
 | X11 | A rolling restart fails no query | **Broken with the default settings:** without `--shutdown-delay`, a client's next statement can meet a closed connection. A statement of over 30 s can fail too. |

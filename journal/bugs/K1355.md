@@ -7,5 +7,5 @@ Status: fixed
 - **Cause:** The change's own type had to be that of the column here.
 - **Fix:** A pending change may have a narrower integer type than the column has on both sides. The comparison after the rewrite finds a conversion.
 - **Rejected:** Accepting a wider column here at any time. The comparison omits a column that does not match, so a conversion on the publisher would pass.
-- **Limit:** An archive still stops, because its comparison would miss a conversion ([K1356](K1356.md)). A change that arrives while only one side has the new type stops it until both have, and `ENABLE` has run.
+- **Limit:** [K1391](K1391.md) and [K1394](K1394.md) have replaced this rule. A change that arrives while only one side has the new type stops it until both have, and `ENABLE` has run.
 - **Test:** `TestPendingChangeIsWidenedButNotConverted` in `internal/integration/subscription`.

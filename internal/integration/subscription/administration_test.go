@@ -11,8 +11,8 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestGeneratedAdministration")
-	seedCount = flag.Uint64("seeds", 3, "the number of its seeds")
+	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestGeneratedAdministration and TestGeneratedMigrations")
+	seedCount = flag.Uint64("seeds", 3, "the number of their seeds")
 )
 
 // events is published through its root, and logs by its partitions. The tables of the schema "imports" are published by that.
@@ -122,6 +122,19 @@ func (g *administrationGenerator) replacePublication(previousNumber int) {
 	g.source.Run(fmt.Sprintf("DROP PUBLICATION items_%d", previousNumber))
 }
 
+// skipChangesInSlot requires a stop after the slot has been advanced or replaced beside writes.
+func (g *administrationGenerator) skipChangesInSlot() {
+	g.target.Run("ALTER SUBSCRIPTION follower DISABLE")
+	g.WaitUntil("the slot is free", func() bool { return g.source.Run("SELECT bool_or(active) FROM pg_replication_slots") == "f" })
+	g.runAdministration(administration{onSource: "INSERT INTO fees VALUES (#00, 1)"})
+	g.source.Run([]string{
+		"SELECT pg_replication_slot_advance('follower', pg_current_wal_flush_lsn())",
+		"SELECT pg_drop_replication_slot('follower'), pg_create_logical_replication_slot('follower', 'pgoutput')",
+	}[g.random.IntN(2)])
+	g.target.Run("ALTER SUBSCRIPTION follower ENABLE")
+	require.Contains(g.t, g.waitUntilApplied(), "slot")
+}
+
 func (g *administrationGenerator) requireEqual() {
 	g.requireEqualTables(append(writtenTables, "contracts WHERE id > 0")...)
 }
@@ -172,6 +185,7 @@ func TestGeneratedAdministration(t *testing.T) {
 					g.requireEqual()
 				}
 			}
+			g.skipChangesInSlot()
 		})
 	}
 }

@@ -105,7 +105,7 @@ func TestPositionsOfAStandbyCanBeRead(t *testing.T) {
 	source, err := subscription.Connect(t.Context(), &catalog.Subscription{Name: "follower", ConnectionString: server.URL}, false)
 	require.NoError(t, err)
 	defer source.Disconnect()
-	digest, err := source.ReadRowDigest(t.Context(), subscription.DigestQueries{SourceSQL: "SELECT ''"})
+	digest, err := source.ReadRowDigest(t.Context(), subscription.DigestQueries{SourceSQL: "SELECT 0 AS hash"})
 	require.NoError(t, err)
 	harness.Client{Conn: source.Conn, T: t}.RequireResult("SELECT pg_last_wal_replay_lsn()", digest.Flushed.LSN.String())
 	require.True(t, digest.IncludesTransaction(3, digest.Flushed.LSN-1))

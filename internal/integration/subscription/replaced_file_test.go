@@ -133,3 +133,18 @@ func TestComparisonAcceptsEachType(t *testing.T) {
 			'infinity', '1 mon -2 days 00:00:01.5', gen_random_uuid(), '{"bb": 1.0, "a": [null]}', '{"a" :1}', '{a,NULL,"b c"}', 'calm', '01:02', 'é€', false, '10.0.0.1', 'b', 2)`)
 	})
 }
+
+func TestTableCannotBeReadWhileItsRewriteIsPendingHere(t *testing.T) {
+	const convertAmount = "ALTER TABLE entries ALTER amount TYPE numeric(12, 4) USING amount / 100"
+	f := startFixture(t, plainEntries+"; CREATE TABLE markers (id int)")
+	f.source.Run(firstEntry)
+	f.target.Run(f.formatCreate("all_tables"))
+	f.requireEqualTables("entries")
+	f.runWhileBehind("INSERT INTO entries VALUES (2, 2, 2)", convertAmount, "INSERT INTO markers VALUES (1)")
+	f.waitForResult("SELECT count(*) = 1 FROM markers")
+	f.target.RequireError("SELECT * FROM entries", sqlerror.ObjectNotInPrerequisiteState)
+	f.waitForResult("SELECT state = 'connecting' AND lag > '5 s' AND error LIKE '%rewritten table%entries%amount%' FROM tessel.subscriptions")
+	f.target.Run(convertAmount)
+	f.requireEqualTables("entries")
+	f.target.RequireResult("SELECT error IS NULL FROM tessel.subscriptions", "t")
+}

@@ -65,7 +65,7 @@ func TestDomainsMatchByTheirBaseTypes(t *testing.T) {
 func TestChangesThatClientsMayNotMakeAreApplied(t *testing.T) {
 	f := startFixture(t, `CREATE TABLE documents (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, body text);
 		CREATE TABLE accounts (id int PRIMARY KEY, revision int GENERATED ALWAYS AS IDENTITY)`)
-	f.target.Run("CREATE TABLE logins (account_id int REFERENCES accounts)")
+	f.target.Run("CREATE TABLE logins (account_id int); ALTER TABLE logins ADD FOREIGN KEY (account_id) REFERENCES accounts NOT VALID")
 	f.source.Run("ALTER TABLE documents ALTER body SET STORAGE EXTERNAL; INSERT INTO documents (body) VALUES (repeat('a', 5000)); INSERT INTO accounts VALUES (1)")
 	f.target.Run(f.formatCreate("all_tables"))
 	f.requireNoRestart(func() { f.source.Run("UPDATE documents SET body = body; UPDATE accounts SET revision = DEFAULT") }, "documents", "accounts")

@@ -96,13 +96,29 @@ func (e *Editor) InvalidateForeignKeys(mayLackRows func(*Relation) bool, report 
 		if key.IsNotValid || !slices.ContainsFunc(e.snapshot.AddPartitions([]*Relation{key.Child, key.Parent}), mayLackRows) {
 			continue
 		}
-		child := *e.snapshot.LookupID(key.Child.ID)
-		child.Table = child.Table.Clone()
-		child.Table.ForeignKeys[child.Table.FindForeignKey(key.Name)].IsNotValid = true
-		if err := e.Put(child); err != nil {
+		if err := e.InvalidateForeignKey(key, report); err != nil {
 			return err
 		}
-		report(fmt.Sprintf("foreign key %q of table %q is now NOT VALID: check it with ALTER TABLE ... VALIDATE CONSTRAINT", key.Name, child.FormatName()))
 	}
+	return nil
+}
+
+// InvalidateForeignKey makes key NOT VALID unless it is so or has been dropped, and passes a message about it to report.
+func (e *Editor) InvalidateForeignKey(key *ForeignKey, report func(message string)) error {
+	current := e.snapshot.LookupID(key.Child.ID)
+	if current == nil {
+		return nil
+	}
+	index := slices.IndexFunc(current.Table.ForeignKeys, func(other schema.ForeignKey) bool { return other.Number == key.Number && !other.IsNotValid })
+	if index < 0 {
+		return nil
+	}
+	child := *current
+	child.Table = child.Table.Clone()
+	child.Table.ForeignKeys[index].IsNotValid = true
+	if err := e.Put(child); err != nil {
+		return err
+	}
+	report(fmt.Sprintf("foreign key %q of table %q is now NOT VALID: check it with ALTER TABLE ... VALIDATE CONSTRAINT", key.Name, child.FormatName()))
 	return nil
 }

@@ -45,6 +45,16 @@ type SourceTable struct {
 	IsRemainderUnverified bool `cbor:",omitempty"`
 	// AllowsExtraRows is set if the pending comparison accepts rows here that the publisher lacks.
 	AllowsExtraRows bool `cbor:",omitempty"`
+	// AllowsMissingRows is set if it accepts rows of the publisher that are missing here.
+	AllowsMissingRows bool `cbor:",omitempty"`
+	// AllowsUpdatedRows is set if it covers only the primary key, where the table here has one.
+	AllowsUpdatedRows bool `cbor:",omitempty"`
+	// MayLackRows and MayHaveOtherRows are set if copy_data = false has accepted a table that was not known to be equal.
+	MayLackRows, MayHaveOtherRows bool `cbor:",omitempty"`
+	// IsRewritePending is set while the publisher may have replaced the rows, and their comparison waits for a change of a column here.
+	IsRewritePending bool `cbor:",omitempty"`
+	// LocalConversionVersion is the highest schema.Column.ConversionVersion here when the table was last copied, accepted or compared.
+	LocalConversionVersion schema.Version `cbor:",omitempty"`
 }
 
 // SourceMembership is one reason for which a publication has a table.

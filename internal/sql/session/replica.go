@@ -101,11 +101,20 @@ func (r *Replica) stageIfLarge() error {
 
 // Run runs one statement, which reads copyData if it is a COPY FROM STDIN. It returns the row count of the command tag.
 func (r *Replica) Run(sql string, copyData io.Reader) (rowCount int64, err error) {
+	return r.runWithResult(sql, &replicaResult{copyData: copyData})
+}
+
+// VisitIntegers passes each value of a query with one column of the type int8 to visit.
+func (r *Replica) VisitIntegers(sql string, visit func(int64) error) error {
+	_, err := r.runWithResult(sql, &replicaResult{visitInteger: visit})
+	return err
+}
+
+func (r *Replica) runWithResult(sql string, result *replicaResult) (rowCount int64, err error) {
 	portals, err := r.session.ParseQuery(sql)
 	if err != nil {
 		return 0, err
 	}
-	result := &replicaResult{copyData: copyData}
 	if err := r.session.Execute([]Request{{Portal: portals[0], Writer: result}}, true); err != nil {
 		return 0, err
 	}
@@ -200,6 +209,15 @@ type replicaResult struct {
 	copyData io.Reader
 	rowCount int64
 	columns  []planner.Column
+	// visitInteger, if not nil, takes the first value of each row.
+	visitInteger func(int64) error
+}
+
+func (r *replicaResult) WriteRows(batch *vector.Batch) (err error) {
+	for i := 0; r.visitInteger != nil && i < batch.RowCount && err == nil; i++ {
+		err = r.visitInteger(batch.Columns[0].Get(i).Int())
+	}
+	return err
 }
 
 func (r *replicaResult) BeginRows(columns []planner.Column, _ *time.Location) { r.columns = columns }
@@ -209,7 +227,6 @@ func (r *replicaResult) BeginCopyIn(bool, int) (io.Reader, error)             { 
 
 // IsSent prevents a rerun from replacing a row count that the caller has used.
 func (*replicaResult) IsSent() bool                         { return true }
-func (*replicaResult) WriteRows(*vector.Batch) error        { return nil }
 func (*replicaResult) WriteCopyData([]byte) error           { return nil }
 func (*replicaResult) SendNotice(Severity, *sqlerror.Error) {}
 func (*replicaResult) SetTimeZone(*time.Location)           {}

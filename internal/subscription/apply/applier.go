@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session"
 	"tessel/internal/sqlerror"
@@ -35,6 +36,8 @@ type applier struct {
 	refreshLSN uint64
 	// isStreaming is the value in the status.
 	isStreaming bool
+	// reportedWarning is a copy of worker.warning.
+	reportedWarning string
 	// recentIDs has the IDs of the last transactions that it has begun to apply.
 	recentIDs []uint32
 	// tables and relations are by the OID of a published table.
@@ -203,11 +206,14 @@ func (a *applier) finishCopies(ctx context.Context) error {
 	return nil
 }
 
-// reportState sets IsStreaming if no table waits for the end of a copy or of a comparison.
+// reportState sets IsStreaming if no table waits for the end of a copy or of a comparison, or for a change of its columns here.
 func (a *applier) reportState() {
-	if isStreaming := a.guard.copyEndLSN == 0 && len(a.guard.comparisons) == 0; isStreaming != a.isStreaming {
-		a.isStreaming = isStreaming
-		a.updateStatus(func(status *catalog.SubscriptionStatus) { status.IsStreaming = isStreaming })
+	isStreaming, warning := a.guard.copyEndLSN == 0 && len(a.guard.comparisons) == 0 && a.guard.rewriteWarning == "", a.guard.rewriteWarning
+	if isStreaming != a.isStreaming || warning != a.reportedWarning {
+		a.isStreaming, a.reportedWarning = isStreaming, warning
+		a.updateStatus(func(status *catalog.SubscriptionStatus) {
+			status.IsStreaming, status.Error, a.warning = isStreaming, warning, warning
+		})
 	}
 }
 
@@ -289,11 +295,11 @@ func (a *applier) findChanges(ctx context.Context, oid uint32, commitLSN pglogre
 	if index := slices.IndexFunc(a.current.tables, func(changes *tableChanges) bool { return changes.relation == relation }); index >= 0 {
 		return a.current.tables[index], nil
 	}
-	return a.addChanges(ctx, relation)
+	return a.addChanges(ctx, relation, commitLSN)
 }
 
 // addChanges returns nil for a table that neither side has any more.
-func (a *applier) addChanges(ctx context.Context, relation *pglogrepl.RelationMessage) (*tableChanges, error) {
+func (a *applier) addChanges(ctx context.Context, relation *pglogrepl.RelationMessage, commitLSN pglogrepl.LSN) (*tableChanges, error) {
 	snapshot, err := a.Catalog.FetchCurrentSnapshot(ctx)
 	if err != nil {
 		return nil, err
@@ -315,17 +321,21 @@ func (a *applier) addChanges(ctx context.Context, relation *pglogrepl.RelationMe
 	} else if err := subscription.CheckColumnOrder(snapshot, state, relation); err != nil {
 		return nil, err
 	}
-	changes, err := newTableChanges(snapshot, relation, a.types, published)
+	changes, err := newTableChanges(snapshot, relation, a.types, commitLSN, state, published)
 	if err != nil {
 		mismatch := sqlerror.From(err)
 		return nil, mismatch.WithHint("%s %s", mismatch.Hint, subscription.FormatCopyHint(formatRelationName(relation)))
 	}
 	changes.hasPartialOldRows, changes.hasUnpublishedKey = a.hasPartialOldRows[relation.RelationID], published != nil && published.HasUnpublishedKey
+	keyMatcher := a.guard.keyMatcher // A running batch must not read the guard.
 	changes.checkTable = func(written *catalog.Snapshot) error {
-		if gap := subscription.CheckFollowable(state, written.Lookup(relation.Namespace, relation.RelationName), published); gap != nil {
+		local := written.Lookup(relation.Namespace, relation.RelationName)
+		if gap := cmp.Or(subscription.CheckFollowable(state, local, published), subscription.CheckConversionOrder(state, local, published, changes.columns)); gap != nil {
 			return gap
+		} else if local == nil {
+			return nil
 		}
-		return nil
+		return checkForeignKeys(keyMatcher, written, local.ID, changes.effects)
 	}
 	if published != nil {
 		changes.setMissingValues(snapshot, published.MapMissingValues(state))
@@ -336,11 +346,12 @@ func (a *applier) addChanges(ctx context.Context, relation *pglogrepl.RelationMe
 
 func (a *applier) truncateTables(ctx context.Context, oids []uint32, commitLSN pglogrepl.LSN) error {
 	var names []string
+	var tableIDs []keys.TableID
 	for _, oid := range oids {
 		if changes, err := a.findChanges(ctx, oid, commitLSN); err != nil {
 			return err
 		} else if changes != nil {
-			names = append(names, changes.quotedName)
+			names, tableIDs = append(names, changes.quotedName), append(tableIDs, changes.localID)
 		}
 	}
 	if names == nil {
@@ -351,6 +362,9 @@ func (a *applier) truncateTables(ctx context.Context, oids []uint32, commitLSN p
 		return err
 	}
 	_, err := a.current.replica.Run("TRUNCATE "+strings.Join(names, ", "), nil)
+	for i := 0; i < len(tableIDs) && err == nil; i++ {
+		err = checkForeignKeys(a.guard.keyMatcher, a.current.replica.GetSnapshot(), tableIDs[i], subscription.Write{RemovesKeys: true})
+	}
 	return err
 }
 

@@ -145,7 +145,10 @@ func (w *worker) runBatch(ctx context.Context, b *batch, earlier []*batch) (err 
 	}
 	if err == nil {
 		w.updateStatus(func(status *catalog.SubscriptionStatus) {
-			status.AppliedLSN, status.AppliedTime, status.Error = uint64(b.endLSN), max(status.AppliedTime, b.endTime.UnixMicro()), ""
+			// While a table lacks a rewrite, no later state of the source is complete here, so the lag grows.
+			if status.AppliedLSN, status.Error = uint64(b.endLSN), w.warning; w.warning == "" || status.AppliedTime == 0 {
+				status.AppliedTime = max(status.AppliedTime, b.endTime.UnixMicro())
+			}
 			status.LastCommit = cmp.Or(b.lastCommit, status.LastCommit)
 		})
 	}

@@ -135,7 +135,7 @@ func tryLockTable(ctx context.Context, source *subscription.Source, table *subsc
 	return err == nil, err
 }
 
-// lockTables sets c.tables, and returns the states that the subscription's tables have after the copy.
+// lockTables sets c.tables, invalidates the foreign keys that the copy may violate, and returns the states that the subscription's tables have after the copy.
 func (c *tableCopy) lockTables(ctx context.Context, locker *subscription.Source, current *catalog.Subscription) (catalog.SourceTables, error) {
 	listing, err := locker.ListTables(ctx, current.Publications)
 	if err != nil {
@@ -181,7 +181,15 @@ func (c *tableCopy) lockTables(ctx context.Context, locker *subscription.Source,
 			return nil, fmt.Errorf("the publisher has changed table %s at the start of its copy", table.FormatName())
 		}
 	}
-	return states, nil
+	var unenforced []*catalog.ForeignKey
+	keyMatcher := subscription.NewKeyMatcher(comparison.Listing, states)
+	for _, table := range current.Tables {
+		if table.NeedsCopy {
+			write := subscription.Write{Inserts: true, RemovesKeys: table.HasPartialCopy}
+			unenforced = append(unenforced, keyMatcher.ListUnenforcedKeys(snapshot, states[table.SourceOID].LocalID, write)...)
+		}
+	}
+	return states, c.invalidateForeignKeys(ctx, unenforced)
 }
 
 // prepareTables lists the chunks, and leaves the tables empty, unreadable and marked with HasPartialCopy.

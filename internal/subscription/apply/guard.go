@@ -41,8 +41,12 @@ type guard struct {
 	listing  *subscription.Listing
 	oids     []uint32
 	snapshot *catalog.Snapshot
+	// keyMatcher is that of listing and states.
+	keyMatcher *subscription.KeyMatcher
 	// comparisons has, by OID, the tables with unverified leaves.
 	comparisons map[uint32]*rowComparison
+	// rewriteWarning is empty unless one of states has IsRewritePending.
+	rewriteWarning string
 	// copyEndLSN, unless 0, is the LSN from which all tables are at the same position, and can be read.
 	copyEndLSN pglogrepl.LSN
 	// Both are nil until the stream starts. waitForBatches precedes a comparison, which must see the rows of the running batches.
@@ -124,6 +128,7 @@ func (g *guard) compareTables(ctx context.Context) error {
 	defer replica.Close()
 	comparison := &subscription.Comparison{Source: g.source, Listing: g.listing, Snapshot: g.snapshot, HasRow: replica.HasRow}
 	states := catalog.SourceTables{}
+	g.rewriteWarning = ""
 	for _, table := range g.current.Tables {
 		state, isKnown := g.states[table.SourceOID]
 		published := g.listing.FindTable(table.SourceOID)
@@ -143,6 +148,7 @@ func (g *guard) compareTables(ctx context.Context) error {
 			} else if state = verdict.State; verdict.Gap != nil {
 				return verdict.Gap
 			}
+			g.rewriteWarning = cmp.Or(g.rewriteWarning, verdict.Warning)
 		}
 		states[table.SourceOID] = state
 	}

@@ -44,7 +44,7 @@ func (g *guard) planComparisons(comparison *subscription.Comparison) {
 	planned := map[uint32]*rowComparison{}
 	for oid, state := range g.states {
 		published := g.listing.FindTable(oid)
-		if published == nil || !state.IsUnverified() {
+		if published == nil || !state.IsUnverified() || state.IsRewritePending {
 			continue
 		} else if queries, isNeeded := comparison.PlanDigests(state, published); !isNeeded {
 			continue
@@ -69,8 +69,10 @@ func (g *guard) updateUnreadableTables(ctx context.Context) error {
 	if g.copyEndLSN != 0 {
 		tableIDs = slices.Clone(storedIDs)
 	}
-	for oid := range g.comparisons {
-		tableIDs = append(tableIDs, g.states[oid].LocalID)
+	for oid, state := range g.states {
+		if g.comparisons[oid] != nil || state.IsRewritePending && g.listing.FindTable(oid) != nil {
+			tableIDs = append(tableIDs, state.LocalID)
+		}
 	}
 	if slices.Sort(tableIDs); slices.Equal(slices.Compact(slices.Clone(tableIDs)), storedIDs) {
 		return nil
@@ -84,7 +86,7 @@ func (g *guard) updateUnreadableTables(ctx context.Context) error {
 func (w *worker) releaseCopiedTables(ctx context.Context, states catalog.SourceTables) error {
 	var unverifiedIDs []keys.TableID
 	for _, state := range states {
-		if state.IsUnverified() {
+		if state.IsUnverified() || state.IsRewritePending {
 			unverifiedIDs = append(unverifiedIDs, state.LocalID)
 		}
 	}
@@ -119,6 +121,7 @@ func (g *guard) adoptStates(ctx context.Context, states catalog.SourceTables) er
 	if err := g.storeStates(ctx, states); err != nil {
 		return err
 	}
+	g.keyMatcher = subscription.NewKeyMatcher(g.listing, states)
 	g.planComparisons(&subscription.Comparison{Listing: g.listing, Snapshot: g.snapshot})
 	return g.updateUnreadableTables(ctx)
 }
@@ -126,7 +129,11 @@ func (g *guard) adoptStates(ctx context.Context, states catalog.SourceTables) er
 // recordEqualRows ends the comparison of the table with the OID oid.
 func (g *guard) recordEqualRows(ctx context.Context, oid uint32) error {
 	states, state := maps.Clone(g.states), g.states[oid]
-	state.Leaves, state.IsRemainderUnverified, state.AllowsExtraRows = slices.Clone(state.Leaves), false, false
+	state.Leaves, state.IsRemainderUnverified = slices.Clone(state.Leaves), false
+	state.AllowsExtraRows, state.AllowsMissingRows, state.AllowsUpdatedRows = false, false, false
+	if local := g.snapshot.LookupID(state.LocalID); local != nil {
+		state.LocalConversionVersion = subscription.GetConversionVersion(local)
+	}
 	for i := range state.Leaves {
 		state.Leaves[i].IsUnverified = false
 	}
@@ -208,5 +215,5 @@ func (a *applier) hasEqualRows(ctx context.Context, c *rowComparison) (bool, err
 	if _, err := replica.Run("SET TimeZone = 'UTC'", nil); err != nil {
 		return false, err
 	}
-	return c.queries.MatchDigest(c.digest, replica.HasRow)
+	return a.guard.source.MatchDigest(ctx, c.queries, c.digest, replica)
 }

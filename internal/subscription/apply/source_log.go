@@ -134,8 +134,8 @@ func (w *worker) markUnprovenTables(ctx context.Context, provenLSN uint64) (cata
 			leaf := &states[table.SourceOID].Leaves[i]
 			leaf.IsUnverified = leaf.IsUnverified || isUnproven
 		}
-		if state := states[table.SourceOID]; isUnproven && state.AllowsExtraRows {
-			state.AllowsExtraRows = false // An extra row may be that of a lost transaction.
+		if state := states[table.SourceOID]; isUnproven && state.IsUnverified() {
+			state.AllowsExtraRows, state.AllowsMissingRows, state.AllowsUpdatedRows = false, false, false // A difference may be that of a lost transaction.
 			states[table.SourceOID] = state
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pglogrepl"
 
+	"tessel/internal/keys"
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
@@ -48,6 +49,7 @@ func (l changeList) isEmpty() bool {
 type tableChanges struct {
 	relation   *pglogrepl.RelationMessage
 	quotedName string
+	localID    keys.TableID
 	// versionComment precedes each statement. A prepared one keeps the types of its parameters, so it must not outlast the table's definition.
 	versionComment string
 	columns        []subscription.Column
@@ -55,7 +57,8 @@ type tableChanges struct {
 	missingColumns []subscription.Column
 	missingValues  row
 	// keyIndexes has the columns that identify a row, or none if only inserts can be applied.
-	keyIndexes []int
+	keyIndexes          []int
+	isFoundByPrimaryKey bool
 	// identityIndexes has the columns of the source's replica identity, which include keyIndexes.
 	identityIndexes []int
 	// hasPartialOldRows is set if a partition may send NULL for the columns of an old row outside its own identity.
@@ -66,6 +69,7 @@ type tableChanges struct {
 	checkTable func(*catalog.Snapshot) error
 
 	changeList
+	effects subscription.Write
 	// mayReleaseKeys is set once a change of a stored row may have released a value of the primary key or of a unique index.
 	mayReleaseKeys bool
 	// lastChanges has, by the key that a row has now, the change into which its next one merges. It lists those of other such rows.
@@ -74,23 +78,19 @@ type tableChanges struct {
 }
 
 func newTableChanges(
-	snapshot *catalog.Snapshot, relation *pglogrepl.RelationMessage, types subscription.TypeCatalog, published *subscription.PublishedTable,
+	snapshot *catalog.Snapshot, relation *pglogrepl.RelationMessage, types subscription.TypeCatalog,
+	commitLSN pglogrepl.LSN, state catalog.SourceTable, published *subscription.PublishedTable,
 ) (*tableChanges, error) {
 	t := &tableChanges{relation: relation, quotedName: formatRelationName(relation), lastChanges: map[string]*change{}}
 	for _, column := range relation.Columns {
 		t.columns = append(t.columns, subscription.Column{Name: column.Name, Type: types.ResolveType(column.DataType, column.TypeModifier)})
 	}
-	local, err := subscription.MatchTable(snapshot, relation.Namespace, relation.RelationName, t.columns)
-	if err != nil {
-		for i, column := range t.columns {
-			t.columns[i] = published.WidenColumn(column)
-		}
-		local, err = subscription.MatchTable(snapshot, relation.Namespace, relation.RelationName, t.columns)
-	}
+	local, err := subscription.MatchPendingColumns(snapshot, relation, t.columns, commitLSN, state, published)
 	if err != nil {
 		return nil, err
 	}
 	table := local.Table
+	t.localID = local.ID
 	t.versionComment = fmt.Sprintf("/* table %d, version %d */ ", local.ID, table.Version)
 	t.hasUniqueIndex = hasUniqueIndex(local) || local.IsPartitioned() && slices.ContainsFunc(snapshot.ListPartitions(local), hasUniqueIndex)
 	primaryKey := table.PrimaryKey
@@ -105,7 +105,7 @@ func newTableChanges(
 			}
 		}
 	}
-	if len(t.keyIndexes) < len(primaryKey) {
+	if t.isFoundByPrimaryKey = len(t.keyIndexes) >= len(primaryKey); !t.isFoundByPrimaryKey {
 		// The primary key is then one more unique index, whose values the updates must release in order.
 		t.keyIndexes, t.hasUniqueIndex = t.identityIndexes, t.hasUniqueIndex || !table.Columns[primaryKey[0]].IsHidden
 		if relation.ReplicaIdentity == replicaIdentityFull {
@@ -215,6 +215,7 @@ func (t *tableChanges) insertRow(values row) error {
 			t.quotedName, t.columns[index].Name).WithHint("Give the table REPLICA IDENTITY FULL on the publisher. %s", subscription.FormatCopyHint(t.quotedName))
 	}
 	insert := &change{newRow: values}
+	t.effects.Inserts = true
 	if t.inserts = append(t.inserts, insert); t.keyIndexes != nil {
 		t.addLastChange(insert)
 	}
@@ -236,6 +237,7 @@ func (t *tableChanges) updateRow(oldTuple *pglogrepl.TupleData, newRow row) erro
 		}
 	}
 	last, changesKey := t.findLastChange(oldRow, oldTuple != nil || t.relation.ReplicaIdentity != replicaIdentityFull), !t.hasSameKey(oldRow, newRow)
+	t.effects.Updates, t.effects.RemovesKeys = true, t.effects.RemovesKeys || changesKey || !t.isFoundByPrimaryKey
 	if last != nil && changesKey {
 		t.removeLastChange(last)
 	}
@@ -263,6 +265,7 @@ func (t *tableChanges) deleteRow(oldRow row) error {
 		return err
 	}
 	last := t.findLastChange(oldRow, true)
+	t.effects.RemovesKeys = true
 	if last != nil {
 		t.removeLastChange(last)
 	}

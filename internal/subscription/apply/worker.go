@@ -28,6 +28,8 @@ type worker struct {
 	mu sync.Mutex
 	// status is stored by the next heartbeat.
 	status catalog.SubscriptionStatus
+	// warning is the Error of status while the stream advances.
+	warning string
 
 	// lastListing is the latest listing of a guard, or nil. Only the goroutine that runs the epochs uses it.
 	lastListing *subscription.Listing
@@ -46,7 +48,10 @@ func runWorker(ctx context.Context, config Config, current *catalog.Subscription
 		if ctx.Err() != nil || errors.Is(failure, catalog.ErrSubscriptionChanged) {
 			return nil
 		}
-		if errors.Is(failure, errPublicationsSwitched) || errors.Is(failure, errTransactionOpen) {
+		if unenforced, isUnenforced := errors.AsType[*unenforcedKeysError](failure); isUnenforced {
+			failure = w.invalidateForeignKeys(ctx, unenforced.foreignKeys)
+		}
+		if failure == nil || errors.Is(failure, errPublicationsSwitched) || errors.Is(failure, errTransactionOpen) {
 			current, delay = claim, 0
 			continue
 		} else if w.status.AppliedLSN > claim.Status.AppliedLSN {
