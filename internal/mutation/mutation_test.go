@@ -30,7 +30,7 @@ type mutation struct {
 var failurePattern = regexp.MustCompile(`(?m)^(?:--- FAIL|panic): (.+)`)
 
 func TestMutationsAreCaught(t *testing.T) {
-	for _, m := range slices.Concat(mutations, writeMutations, rowLockMutations, importMutations, constraintMutations, partitionMutations, securityMutations, operationMutations) {
+	for _, m := range slices.Concat(mutations, writeMutations, rowLockMutations, importMutations, constraintMutations, partitionMutations, securityMutations, operationMutations, streamMutations) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			path, err := filepath.Abs(filepath.Join("..", m.file))
