@@ -114,6 +114,14 @@ func (r *Resolver) Coerce(e *Expr, target types.Type, context CastContext) (*Exp
 	return r.foldCast(&Expr{Kind: KindCast, Type: target, Arguments: []*Expr{e}, IsExplicit: context == Explicit && target.MaxLength() > 0})
 }
 
+// InferParameterModifier gives e the type target if it is a parameter without a type and target has a modifier. As for a domain,
+// the value is then rounded when it is bound, or refused if it is too long. An explicit cast would truncate it.
+func (r *Resolver) InferParameterModifier(e *Expr, target types.Type) {
+	if e.Kind == KindParameter && target.Modifier != 0 && isUnknown(r.getType(e)) && isUnknown(r.ParameterTypes[e.Index]) {
+		r.ParameterTypes[e.Index] = target
+	}
+}
+
 func (r *Resolver) inferParameterType(index int, target types.Type) {
 	switch declared := &r.ParameterTypes[index]; {
 	case target.Kind == types.KindEnum || declared.Kind == types.KindEnumLabel:

@@ -194,6 +194,9 @@ func (b *binder) bindCast(s *scope, cast *pg.TypeCast) *expr.Expr {
 	if field, hasField := getIntervalField(cast.TypeName); hasField {
 		operand = applyIntervalField(operand, field)
 	}
+	if declared.IsDomain {
+		b.resolver.InferParameterModifier(operand, target)
+	}
 	return b.castToDomain(s, must(b.resolver.Coerce(b.values.convertRegType(operand, target), target, expr.Explicit)), declared)
 }
 

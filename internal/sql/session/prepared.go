@@ -290,6 +290,8 @@ func (x *execution) bindParameterType(typeName *pg.TypeName) (types.Type, error)
 		return types.Unknown, err
 	} else if declared.HasConstraints() {
 		return types.Unknown, sqlerror.Unsupported("a parameter of a domain with constraints").WithHint("Declare the base type, and cast the parameter.")
+	} else if declared.IsDomain {
+		return declared.Type, nil // Unlike a modifier in the list, that of a domain applies to the arguments.
 	}
 	return declared.Type.WithoutModifier(), nil
 }

@@ -73,6 +73,8 @@ func compareOnCluster(t *testing.T, name string) {
 
 func TestStoredDefinitions(t *testing.T) { compareOnCluster(t, "stored_definitions") }
 
+func TestParameterOfADomainIsNotTruncated(t *testing.T) { compareOnCluster(t, "domain_parameters") }
+
 func TestPublications(t *testing.T) { compareOnCluster(t, "publications") }
 
 func TestStoredLiteralWithSeveralTypes(t *testing.T) { compareOnCluster(t, "stored_literals") }
