@@ -1,10 +1,12 @@
 # K1387: A WITH that deletes a parent applies the action to the child that it inserts
 
-Status: open
+Status: fixed
 
 - **Found by:** a tester's comparison with PostgreSQL 15. Release 0.5.1 has it too.
-- **Symptom:** `WITH d AS (DELETE FROM p) INSERT INTO c VALUES (1, 1)` with `ON DELETE CASCADE`, `SET NULL` or `SET DEFAULT` reports `INSERT 0 1`, and the action deletes or changes the new row. PostgreSQL fails with 23503. No orphan results.
-- **Cause:** `enforceForeignKeys` runs all actions before any check, and a check passes if no row has the reference any more. PostgreSQL runs both in the order of the writes, here the insert first.
-- **Tried:** Nothing. Checking first would refuse statements that PostgreSQL accepts, so a fix needs its order of the writes of all parts.
-- **Workaround:** Use separate statements.
-- **Test:** The expected failure `TestWithCannotReferToTheKeyThatItDeletes` in `internal/integration/queries`.
+- **Symptom:** `WITH d AS (DELETE FROM p) INSERT INTO c VALUES (1, 1)` with `ON DELETE CASCADE`, `SET NULL` or `SET DEFAULT` reported `INSERT 0 1`, and the action deleted or changed the new row. PostgreSQL fails with 23503. No orphan resulted.
+- **Cause:** `enforceForeignKeys` ran all actions before any check, and a check passes if no row has the reference any more. PostgreSQL runs both in the order of the writes, here the insert first.
+- **Fix:** The parts already run in PostgreSQL's order. Before the actions of a part, the new references of the earlier parts are checked. Actions that other actions cause still come after those of all parts, as in PostgreSQL.
+- **Rejected:** Running all checks first would refuse `WITH i AS (INSERT INTO c ...) DELETE FROM p`, which PostgreSQL accepts.
+- **Limit:** An item that another part reads runs to its end first. PostgreSQL alternates between the rows of both, and leaves that order unspecified.
+- **Cost:** None: the same checks run earlier.
+- **Test:** `TestWithCannotReferToTheKeyThatItDeletes` in `internal/integration/queries`, `testdata/foreign_keys.sql` in `internal/integration/protocol`, and `TestGeneratedStatementPartsWithForeignKeys` in `internal/sql/sqltest`.

@@ -189,9 +189,6 @@ func TestCascadedUpdateTakesAnyNumberOfKeys(t *testing.T) {
 }
 
 func TestWithCannotReferToTheKeyThatItDeletes(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K1387", "23503") {
-		return
-	}
 	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
 		f.First.Run(`CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE children (id int PRIMARY KEY, parent_id int REFERENCES parents ON DELETE CASCADE)`)
 		f.First.Run("INSERT INTO parents VALUES (1)")

@@ -54,14 +54,18 @@ func (x *execution) trackChanges(writer *dml.Writer) error {
 	return nil
 }
 
-// enforceForeignKeys follows the writes of a statement. It performs all actions, and those that they cause, before any check.
+// enforceForeignKeys follows the writes of a statement. It performs all actions, and those that they cause, before the checks.
+// As in PostgreSQL, the references of one part of a WITH are checked before the actions of a later part, which could remove them.
 func (x *execution) enforceForeignKeys() error {
 	t := &x.session.transaction
 	var checks []foreignkey.Event
 	// A reference is certain to be still there if only one write has run.
 	isOnlyWrite := len(x.changes) == 1
-	for ; len(x.changes) > 0; x.changes = x.changes[1:] {
+	for partCount := len(x.changes); len(x.changes) > 0; x.changes, partCount = x.changes[1:], partCount-1 {
 		events, err := x.changes[0].ListEvents()
+		if err == nil && partCount > 0 && slices.ContainsFunc(events, func(event foreignkey.Event) bool { return catalog.WritesChildren(event.GetAction()) }) {
+			checks, err = x.checkReferences(checks)
+		}
 		if err != nil {
 			return err
 		}
@@ -87,6 +91,18 @@ func (x *execution) enforceForeignKeys() error {
 		}
 	}
 	return nil
+}
+
+// checkReferences checks those of events that are new references, and returns the others.
+func (x *execution) checkReferences(events []foreignkey.Event) (others []foreignkey.Event, _ error) {
+	for _, event := range events {
+		if event.Kind != foreignkey.Referenced {
+			others = append(others, event)
+		} else if err := x.checkEvent(event, false); err != nil {
+			return nil, err
+		}
+	}
+	return others, nil
 }
 
 // runAction performs the action of event, which writes the child.

@@ -118,6 +118,28 @@ UPDATE fk_number SET id = 1.0 WHERE id = 1; UPDATE fk_number SET id = id + 0
 SELECT * FROM fk_number_child ORDER BY 1
 DROP TABLE fk_number, fk_number_child
 
+-- The references of a part of a WITH are checked before the actions of the parts that run after it.
+CREATE TABLE fk_root (id int PRIMARY KEY); CREATE TABLE fk_owner (id int PRIMARY KEY, root_id int REFERENCES fk_root ON DELETE CASCADE)
+CREATE TABLE fk_item (id int PRIMARY KEY, a int REFERENCES fk_owner ON DELETE CASCADE ON UPDATE CASCADE, b int REFERENCES fk_owner ON DELETE SET NULL ON UPDATE SET NULL)
+ALTER TABLE fk_item ADD c int DEFAULT 9 REFERENCES fk_owner ON DELETE SET DEFAULT, ADD d int REFERENCES fk_owner ON DELETE CASCADE INITIALLY DEFERRED
+INSERT INTO fk_root VALUES (1); INSERT INTO fk_owner SELECT i, CASE i WHEN 5 THEN 1 END FROM generate_series(1, 9) i; INSERT INTO fk_item (id, a) VALUES (0, 8)
+WITH d AS (DELETE FROM fk_owner WHERE id = 1) INSERT INTO fk_item (id, a) VALUES (1, 1)
+WITH d AS (DELETE FROM fk_owner WHERE id = 1) INSERT INTO fk_item (id, b) VALUES (1, 1)
+WITH d AS (DELETE FROM fk_owner WHERE id = 1) INSERT INTO fk_item (id, c) VALUES (1, 1)
+WITH d AS (DELETE FROM fk_owner WHERE id = 1) UPDATE fk_item SET a = 1
+WITH u AS (UPDATE fk_owner SET id = 11 WHERE id = 1) INSERT INTO fk_item (id, a) VALUES (1, 1)
+WITH u AS (UPDATE fk_owner SET id = 11 WHERE id = 1) INSERT INTO fk_item (id, b) VALUES (1, 1)
+WITH i AS (INSERT INTO fk_item (id, a) VALUES (1, 1) RETURNING a) DELETE FROM fk_owner WHERE id IN (SELECT a FROM i)
+WITH d AS (DELETE FROM fk_owner WHERE id = 1), i AS (INSERT INTO fk_item (id, a) VALUES (1, 1)) DELETE FROM fk_root WHERE id = 0
+WITH u AS (UPDATE fk_owner SET id = 11 WHERE id = 1) INSERT INTO fk_item (id, a) VALUES (1, 11)
+WITH d AS (DELETE FROM fk_owner WHERE id = 2 RETURNING id) INSERT INTO fk_item (id, b) SELECT 2, id FROM d
+WITH i AS (INSERT INTO fk_item (id, a) VALUES (3, 3)) DELETE FROM fk_owner WHERE id = 3
+WITH d AS (DELETE FROM fk_owner WHERE id = 4) INSERT INTO fk_item (id, d) VALUES (4, 4)
+WITH d AS (DELETE FROM fk_root) INSERT INTO fk_item (id, a) VALUES (5, 5)
+WITH d AS (DELETE FROM fk_owner WHERE id = 8) UPDATE fk_item SET a = 7 WHERE a = 8
+SELECT * FROM fk_item ORDER BY id
+DROP TABLE fk_root, fk_owner, fk_item
+
 -- Deferred checks.
 CREATE TABLE fk_order (id int PRIMARY KEY)
 CREATE TABLE fk_line (id int PRIMARY KEY, order_id int CONSTRAINT fk_deferred REFERENCES fk_order DEFERRABLE INITIALLY DEFERRED)
