@@ -82,7 +82,7 @@ func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 	result := b.values.callFunction(name, arguments)
 	requireScalarSyntax(name, call)
 	b.calls.recordCall(s, result, start)
-	return result
+	return b.values.declareElementDomain(result, name, arguments)
 }
 
 // orderNamedArguments returns the arguments of make_interval by position. No other function takes named ones.
@@ -268,7 +268,7 @@ func (b *binder) bindTableFunction(s *scope, call *pg.FuncCall, hasOrdinality bo
 		name, arguments = string(plan.Unnest), []*expr.Expr{elements}
 	}
 	overload := must(plan.ResolveTableFunction(b.resolver, name, arguments))
-	columns := []*expr.Expr{b.builder.columns.NewColumn(overload.Result)}
+	columns := []*expr.Expr{b.values.declareElementDomain(b.builder.columns.NewColumn(overload.Result), name, arguments)}
 	if hasOrdinality {
 		columns = append(columns, b.builder.columns.NewColumn(types.Int8))
 	}

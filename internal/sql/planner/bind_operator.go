@@ -68,7 +68,7 @@ func (vr *valueResolver) compareRows(operator string, left, right []*expr.Expr) 
 		return vr.resolver.Operator(operator, left, right)
 	})
 	if len(tests) == 1 {
-		return tests[0]
+		return vr.declareElementDomain(tests[0], operator, []*expr.Expr{left[0], right[0]})
 	}
 	comparison, isComparison := expr.ParseComparison(operator)
 	rejectIf(!isComparison, "operator "+operator+" on rows")

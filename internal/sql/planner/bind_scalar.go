@@ -185,6 +185,9 @@ func (b *binder) bindBooleanTest(s *scope, test *pg.BooleanTest) *expr.Expr {
 }
 
 func (b *binder) bindCast(s *scope, cast *pg.TypeCast) *expr.Expr {
+	if null := b.bindNullOfDomainArray(cast); null != nil {
+		return null
+	}
 	declared := b.names.bindTypeName(cast.TypeName)
 	target := declared.Type
 	if array := cast.Arg.GetAArrayExpr(); array != nil && target.IsArray {

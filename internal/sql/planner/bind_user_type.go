@@ -17,6 +17,16 @@ import (
 
 // bindUserType returns nil if typeName is no enum or domain.
 func (nr *nameResolver) bindUserType(typeName *pg.TypeName) *schema.UserType {
+	found := nr.bindUserTypeElement(typeName)
+	if found == nil || len(typeName.ArrayBounds) == 0 {
+		return found
+	}
+	rejectIf(found.IsDomain, "an array of a domain")
+	return &schema.UserType{Type: found.Type.Array()}
+}
+
+// bindUserTypeElement is bindUserType without the array bounds of typeName.
+func (nr *nameResolver) bindUserTypeElement(typeName *pg.TypeName) *schema.UserType {
 	names := parser.ListNames(typeName.Names)
 	schemaName, name := strings.Join(names[:len(names)-1], "."), names[len(names)-1]
 	if schemaName == "" && nr.isStored {
@@ -32,10 +42,6 @@ func (nr *nameResolver) bindUserType(typeName *pg.TypeName) *schema.UserType {
 	}
 	if len(typeName.Typmods) > 0 {
 		fail(sqlerror.SyntaxError, "type modifier is not allowed for type %q", name)
-	}
-	if len(typeName.ArrayBounds) > 0 {
-		rejectIf(found.IsDomain, "an array of a domain")
-		return &schema.UserType{Type: found.Type.Array()}
 	}
 	return found
 }
@@ -55,6 +61,22 @@ func (vr *valueResolver) findUserType(schemaName, name string) *schema.UserType 
 		}
 	}
 	panic(newUnsupported(fmt.Sprintf("an index or a generated column that names the type %q, which no column of its table has,", name)))
+}
+
+// bindNullOfDomainArray returns nil unless cast is NULL::domain[], with which pg_dump declares the column of a view.
+func (b *binder) bindNullOfDomainArray(cast *pg.TypeCast) *expr.Expr {
+	if !cast.Arg.GetAConst().GetIsnull() || len(cast.TypeName.ArrayBounds) == 0 {
+		return nil
+	}
+	if _, isBuiltIn := types.LookupName(getBuiltinName(cast.TypeName.Names)); isBuiltIn {
+		return nil
+	}
+	element := b.names.bindUserTypeElement(cast.TypeName)
+	if element == nil || !element.IsDomain || element.Type.IsArray {
+		return nil
+	}
+	null := newNull(element.Type.WithoutModifier().Array())
+	return b.values.declareType(null, DeclaredType{null.Type, element})
 }
 
 // castToDomain completes a cast to declared, which need not be a domain. value has its Type.

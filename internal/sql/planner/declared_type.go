@@ -13,14 +13,19 @@ import (
 // It may have another modifier than the type in which the value is computed, such as the length that pads min() of a char(n), or be a regclass that is sent as text.
 type DeclaredType struct {
 	Type types.Type
-	// Domain is nil, or has Type as its base type.
+	// Domain is nil, or has Type as its base type, or the element of Type for an array of a domain.
 	Domain *schema.UserType
+}
+
+// IsDomainArray reports whether d is an array of a domain, which Tessel computes as an array of the base type.
+func (d DeclaredType) IsDomainArray() bool {
+	return d.Domain != nil && d.Type.IsArray && !d.Domain.Type.IsArray
 }
 
 // IsSame reports whether d and other denote one type.
 func (d DeclaredType) IsSame(other DeclaredType) bool {
 	if d.Domain != nil || other.Domain != nil {
-		return d.Domain.IsSame(other.Domain)
+		return d.Domain.IsSame(other.Domain) && d.Type.IsArray == other.Type.IsArray
 	}
 	return d.Type == other.Type
 }
@@ -61,14 +66,37 @@ func (vr *valueResolver) declareCommonType(value *expr.Expr, sources ...*expr.Ex
 		return value
 	}
 	plain := value.Type.WithoutPadding().WithoutModifier()
+	// Unlike a domain, its array is also the type of the literals beside it.
+	if typed := listTypedValues(sources); len(typed) > 0 && vr.getDeclaredType(typed[0]).IsDomainArray() {
+		sources = typed
+	}
 	if vr.haveSameDeclaredType(sources) && sources[0].Type.WithoutPadding().WithoutModifier() == plain {
 		return vr.declareType(value, vr.getDeclaredType(sources[0]))
 	}
 	return vr.declareType(value, DeclaredType{Type: plain})
 }
 
-// domainPreservingFunctions return a value of their first argument, or of their ORDER BY, and are polymorphic in PostgreSQL.
-var domainPreservingFunctions = []string{"lag", "lead", "first_value", "last_value", "nth_value", "mode", "percentile_disc"}
+func listTypedValues(values []*expr.Expr) []*expr.Expr {
+	return slices.DeleteFunc(slices.Clone(values), func(value *expr.Expr) bool { return value == nil || value.Type == types.Unknown })
+}
+
+// elementPreservingFunctions return the elements of their arguments, as an array or, for unnest, as rows.
+var elementPreservingFunctions = []string{"||", "array_append", "array_prepend", "array_cat", "array_remove", "array_replace", "unnest"}
+
+// declareElementDomain takes the result of the function or operator name. It has the domain that all arguments have, or their elements.
+func (vr *valueResolver) declareElementDomain(result *expr.Expr, name string, arguments []*expr.Expr) *expr.Expr {
+	if vr.declaredTypes == nil || !slices.Contains(elementPreservingFunctions, name) || !result.Type.IsArray && name != "unnest" {
+		return result
+	}
+	domains := mapSlice(listTypedValues(arguments), func(argument *expr.Expr) *schema.UserType { return vr.getDeclaredType(argument).Domain })
+	if len(domains) == 0 || domains[0] == nil || domains[0].Type.IsArray || slices.ContainsFunc(domains, func(domain *schema.UserType) bool { return !domain.IsSame(domains[0]) }) {
+		return result
+	}
+	return vr.declareType(result, DeclaredType{result.Type.WithoutPadding().WithoutModifier(), domains[0]})
+}
+
+// domainPreservingFunctions return values of their first argument, or of their ORDER BY, and are polymorphic in PostgreSQL.
+var domainPreservingFunctions = []string{"lag", "lead", "first_value", "last_value", "nth_value", "mode", "percentile_disc", "array_agg"}
 
 // declareResultType takes the result of an aggregate or window function, which has no modifier.
 func (vr *valueResolver) declareResultType(result *expr.Expr, name string, arguments []*expr.Expr) *expr.Expr {
@@ -76,7 +104,7 @@ func (vr *valueResolver) declareResultType(result *expr.Expr, name string, argum
 		return result
 	}
 	declared := DeclaredType{Type: result.Type.WithoutPadding().WithoutModifier()}
-	if slices.Contains(domainPreservingFunctions, name) && !result.Type.IsArray {
+	if slices.Contains(domainPreservingFunctions, name) || (name == "min" || name == "max") && vr.getDeclaredType(arguments[0]).IsDomainArray() {
 		source := arguments[0]
 		if name == "percentile_disc" {
 			source = arguments[1]
@@ -89,19 +117,22 @@ func (vr *valueResolver) declareResultType(result *expr.Expr, name string, argum
 	return vr.declareType(result, declared)
 }
 
-// declareModifier takes an element or an array of sources, whose modifier it keeps if they all have the same.
+// declareModifier takes an element or an array of sources, whose modifier and domain it keeps if they all have the same.
 func (vr *valueResolver) declareModifier(value *expr.Expr, sources ...*expr.Expr) *expr.Expr {
 	if vr.declaredTypes == nil || !vr.haveSameDeclaredType(sources) {
 		return value
 	}
 	declared := DeclaredType{Type: value.Type.WithoutPadding()}
-	declared.Type.Modifier = vr.getDeclaredType(sources[0]).Type.Modifier
+	source := vr.getDeclaredType(sources[0])
+	if declared.Type.Modifier = source.Type.Modifier; source.Domain != nil && !source.Domain.Type.IsArray {
+		declared.Domain = source.Domain
+	}
 	return vr.declareType(value, declared)
 }
 
 // declareNullIf takes the result and the first argument of NULLIF. The operator = reduces a domain to a type without a modifier.
 func (vr *valueResolver) declareNullIf(result, value *expr.Expr) *expr.Expr {
-	if vr.declaredTypes == nil || value.Type == types.Unknown || vr.getDeclaredType(value).Domain == nil {
+	if vr.declaredTypes == nil || value.Type == types.Unknown || vr.getDeclaredType(value).Domain == nil || vr.getDeclaredType(value).IsDomainArray() {
 		return vr.declareCommonType(result, value)
 	}
 	return vr.declareType(result, DeclaredType{Type: result.Type.WithoutPadding().WithoutModifier()})

@@ -33,6 +33,9 @@ func findUserType(state State, oid int64) *catalog.Relation {
 func getColumnTypeOID(state State, column schema.Column) int64 {
 	if column.Domain != nil {
 		if found := state.Snapshot().Lookup(column.Domain.Schema, column.Domain.Name); found != nil {
+			if (planner.DeclaredType{Type: column.Type, Domain: column.Domain}).IsDomainArray() {
+				return getOID(found) + catalog.ArrayTypePart
+			}
 			return getOID(found)
 		}
 	}
@@ -83,26 +86,27 @@ func qualifyDomain(state State, relation *catalog.Relation) *schema.Table {
 	return qualifyTable(state, &catalog.Relation{Table: relation.UserType.ToTable()}).Table
 }
 
-// describeUserType returns the rows of pg_type for a domain, or for an enum and its array.
+// describeUserType returns the rows of pg_type for a domain or an enum, and for its array.
 func describeUserType(state State, relation *catalog.Relation) []row {
 	const enumSize = 4
 	definition, oid := relation.UserType, getOID(relation)
 	values := row{"oid": oid, "typname": relation.Name, "typnamespace": getSchemaOID(state, relation.Schema), "typowner": int64(relation.Owner),
 		"typlen": int(definition.Type.Size()), "typdelim": ",", "typcategory": string(rune(definition.Type.Category())),
 		"typstorage": getStorageCode(definition.Type), "typcollation": getCollationOID(definition.Type)}
+	array := maps.Clone(values)
+	array["oid"], array["typname"], array["typcategory"], array["typinput"], array["typelem"] = oid+catalog.ArrayTypePart, "_"+relation.Name, "A", "array_in", oid
+	array["typstorage"], values["typarray"] = "x", oid+catalog.ArrayTypePart
 	if definition.IsDomain {
+		array["typlen"] = -1
 		values["typtype"], values["typinput"], values["typnotnull"] = "d", "domain_in", definition.NotNull
 		values["typbasetype"], values["typtypmod"] = getColumnTypeOID(state, schema.Column{Type: definition.Type}), int(definition.Type.Typmod())
 		if definition.Default != "" {
 			text := parenthesizeDefault(qualifyDomain(state, relation).Columns[0].Default)
 			values["typdefault"], values["typdefaultbin"] = text, text
 		}
-		return []row{values}
+	} else {
+		values["typtype"], values["typinput"], values["typlen"] = "e", "enum_in", enumSize
 	}
-	array := maps.Clone(values)
-	array["oid"], array["typname"], array["typcategory"], array["typinput"], array["typelem"] = oid+catalog.ArrayTypePart, "_"+relation.Name, "A", "array_in", oid
-	array["typstorage"] = "x"
-	values["typtype"], values["typinput"], values["typarray"], values["typlen"] = "e", "enum_in", oid+catalog.ArrayTypePart, enumSize
 	return []row{values, array}
 }
 
