@@ -204,6 +204,54 @@ func CastSubstringPositions(text string) (string, error) {
 	return spliceTokens(text, replacements)
 }
 
+// AddAliases returns query with an alias for each select list item at one of the locations, in its tree, that aliases has.
+func AddAliases(query string, aliases map[int32]string) (string, error) {
+	node, err := ParseQuery(query)
+	if err != nil {
+		return "", err
+	}
+	tokens, err := scanTokens(query, 0)
+	if err != nil {
+		return "", err
+	}
+	replacements := map[int32]replacement{}
+	var targets []*pg.ResTarget
+	visitLocations(node, func(message protoreflect.Message, _ protoreflect.FieldDescriptor) {
+		if target, isTarget := message.Interface().(*pg.ResTarget); isTarget && aliases[target.Location] != "" {
+			targets = append(targets, target)
+			if last := findLastToken(query, tokens[findToken(tokens, target.Location-int32(len(expressionPrefix))):], target.Val); last != nil {
+				replacements[last.Start+int32(len(expressionPrefix))] = replacement{query[last.Start:last.End] + " AS " + expr.QuoteIdentifier(aliases[target.Location]), 1}
+			}
+		}
+	})
+	for _, target := range targets {
+		target.Name = aliases[target.Location]
+	}
+	if query, err = spliceTokens(query, replacements); err != nil {
+		return "", err
+	}
+	return query, checkText(ParseQuery, query, node)
+}
+
+// findLastToken returns the one of tokens, which are in text, that ends the expression node, or nil. The first one starts it.
+func findLastToken(text string, tokens []*pg.ScanToken, node *pg.Node) *pg.ScanToken {
+	depth := 0
+	for _, token := range tokens {
+		switch token.Token {
+		case pg.Token_ASCII_40:
+			depth++
+		case pg.Token_ASCII_41:
+			depth--
+		}
+		if depth == 0 {
+			if parsed, err := ParseExpression(text[tokens[0].Start:token.End]); err == nil && IsSameTree(parsed, node) {
+				return token
+			}
+		}
+	}
+	return nil
+}
+
 // replacement is SQL that stands for tokenCount tokens.
 type replacement struct {
 	text       string

@@ -18,7 +18,7 @@ func (b *binder) bindRangeFunction(s *scope, item *pg.RangeFunction) source {
 	rejectIf(item.IsRowsfrom, "ROWS FROM")
 	node := item.Functions[0].GetList().Items[0]
 	call := node.GetFuncCall()
-	name, _ := deriveName(node)
+	name, _ := deriveName(node, nameStoredSubquery)
 	if call != nil && name == "pg_get_keywords" && len(call.Args) == 0 && !item.Ordinality {
 		// The function returns several columns, which only a relation can.
 		return b.bindRangeVar(s, &pg.RangeVar{Schemaname: "pg_catalog", Relname: name, Inh: true, Alias: item.Alias})

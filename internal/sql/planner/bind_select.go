@@ -206,7 +206,7 @@ func (b *binder) bindTargets(s *scope, targets []*pg.Node) []namedValue {
 				columns = omitGeneratedColumns(columns, s.entries[0].table)
 			}
 		} else {
-			columns = append(columns, namedValue{value: b.bindExpression(s, target.Val), name: getTargetName(target)})
+			columns = append(columns, namedValue{value: b.bindExpression(s, target.Val), name: b.nameTarget(target)})
 		}
 		if len(columns) > maxTargetCount {
 			fail(sqlerror.TooManyColumns, "target lists can have at most %d entries", maxTargetCount)

@@ -90,6 +90,10 @@ func (b *binder) bindRowSubquery(s *scope, link *pg.SubLink, fieldCount int) []*
 func (b *binder) bindScalarSubquery(s *scope, link *pg.SubLink) (result *expr.Expr) {
 	query, isInlined := b.bindSubqueryRows(s, link, true)
 	requireColumnCount(query, 1)
+	if b.subqueryNames == nil {
+		b.subqueryNames = map[*pg.SubLink]string{}
+	}
+	b.subqueryNames[link] = query.columns[0].name
 	subquery, value := query.node, query.columns[0].value
 	defer func() {
 		if result != nil {

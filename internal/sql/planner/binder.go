@@ -51,6 +51,10 @@ type binder struct {
 	hidesRows      bool
 	relationCount  int
 	subscriptDepth int
+	// subqueryNames has the column name of each bound scalar subquery.
+	subqueryNames map[*pg.SubLink]string
+	// neededAliases is nil outside normalizeQuery. It has the names of outputs by their locations.
+	neededAliases map[int32]string
 }
 
 type bindFailure struct{ err error }

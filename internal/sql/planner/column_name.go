@@ -8,12 +8,42 @@ import (
 	"tessel/internal/sql/parser"
 )
 
-// getTargetName returns the name of a select list item, as PostgreSQL derives it.
-func getTargetName(target *pg.ResTarget) string {
+// subqueryNamer is deriveName for a subquery.
+type subqueryNamer func(*pg.SubLink) (name string, isFallback bool)
+
+// nameTarget returns the name of a bound select list item, as PostgreSQL derives it. Stored SQL keeps the rule of the first releases,
+// which read only the syntax of a subquery: another name could change what its ORDER BY or an enclosing query refers to.
+func (b *binder) nameTarget(target *pg.ResTarget) string {
+	name, storedName := getTargetName(target, b.nameBoundSubquery), getTargetName(target, nameStoredSubquery)
+	if name == storedName {
+		return name
+	} else if b.names.isStored {
+		name = storedName
+	}
+	if b.neededAliases != nil && len(b.names.expandingViews) == 0 {
+		b.neededAliases[target.Location] = name
+	}
+	return name
+}
+
+func (b *binder) nameBoundSubquery(link *pg.SubLink) (name string, isFallback bool) {
+	if name, isScalar := b.subqueryNames[link]; isScalar {
+		return name, false
+	}
+	name = deriveSubqueryName(link)
+	return name, name == ""
+}
+
+func nameStoredSubquery(link *pg.SubLink) (name string, isFallback bool) {
+	return deriveSubqueryName(link), false
+}
+
+// getTargetName returns the name of a select list item.
+func getTargetName(target *pg.ResTarget, nameSubquery subqueryNamer) string {
 	if target.Name != "" {
 		return target.Name
 	}
-	if name, _ := deriveName(target.Val); name != "" {
+	if name, _ := deriveName(target.Val, nameSubquery); name != "" {
 		return name
 	}
 	return "?column?"
@@ -23,7 +53,7 @@ func getLastName(names []*pg.Node) string { return parser.ListNames(names)[len(n
 
 // deriveName returns the name of an expression, or "". A fallback name, such as
 // the type of a cast, yields to the name of an enclosing cast or CASE.
-func deriveName(node *pg.Node) (name string, isFallback bool) {
+func deriveName(node *pg.Node, nameSubquery subqueryNamer) (name string, isFallback bool) {
 	switch n := node.GetNode().(type) {
 	case *pg.Node_ColumnRef:
 		return getLastName(n.ColumnRef.Fields), false
@@ -33,15 +63,15 @@ func deriveName(node *pg.Node) (name string, isFallback bool) {
 		if field := getLastName(n.AIndirection.Indirection); field != "" {
 			return field, false
 		}
-		return deriveName(n.AIndirection.Arg)
+		return deriveName(n.AIndirection.Arg, nameSubquery)
 	case *pg.Node_CollateClause:
-		return deriveName(n.CollateClause.Arg)
+		return deriveName(n.CollateClause.Arg, nameSubquery)
 	case *pg.Node_TypeCast:
-		return deriveNameOr(n.TypeCast.Arg, getLastName(n.TypeCast.TypeName.Names))
+		return deriveNameOr(n.TypeCast.Arg, getLastName(n.TypeCast.TypeName.Names), nameSubquery)
 	case *pg.Node_CaseExpr:
-		return deriveNameOr(n.CaseExpr.Defresult, "case")
+		return deriveNameOr(n.CaseExpr.Defresult, "case", nameSubquery)
 	case *pg.Node_SubLink:
-		return deriveSubqueryName(n.SubLink), false
+		return nameSubquery(n.SubLink)
 	case *pg.Node_AExpr:
 		if n.AExpr.Kind == pg.A_Expr_Kind_AEXPR_NULLIF {
 			return "nullif", false
@@ -60,8 +90,8 @@ func deriveName(node *pg.Node) (name string, isFallback bool) {
 	return "", true
 }
 
-func deriveNameOr(node *pg.Node, fallback string) (name string, isFallback bool) {
-	if name, isFallback = deriveName(node); isFallback {
+func deriveNameOr(node *pg.Node, fallback string, nameSubquery subqueryNamer) (name string, isFallback bool) {
+	if name, isFallback = deriveName(node, nameSubquery); isFallback {
 		return fallback, true
 	}
 	return name, false
@@ -79,7 +109,7 @@ func deriveSubqueryName(link *pg.SubLink) string {
 			query = query.Larg
 		}
 		if len(query.TargetList) > 0 {
-			return getTargetName(query.TargetList[0].GetResTarget())
+			return getTargetName(query.TargetList[0].GetResTarget(), nameStoredSubquery)
 		}
 	}
 	return ""
@@ -87,6 +117,6 @@ func deriveSubqueryName(link *pg.SubLink) string {
 
 // NameExpression returns the name that an index gives to a column with the expression node.
 func NameExpression(node *pg.Node) string {
-	name, _ := deriveName(node)
+	name, _ := deriveName(node, nameStoredSubquery)
 	return cmp.Or(name, "expr")
 }

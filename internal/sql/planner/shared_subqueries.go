@@ -17,6 +17,7 @@ type subqueryKey struct {
 
 type sharedSubquery struct {
 	value      *expr.Expr
+	link       *pg.SubLink
 	isVolatile bool
 }
 
@@ -32,12 +33,15 @@ func (b *binder) bindSharedSubquery(s *scope, link *pg.SubLink) *expr.Expr {
 		if b.names.literals != nil {
 			b.bindSubquery(s, link) // normalizeText must see the literals and names of each repetition.
 		}
+		if name, isScalar := b.subqueryNames[first.link]; isScalar {
+			b.subqueryNames[link] = name
+		}
 		return first.value
 	}
 	volatileCallCount := b.values.volatileCallCount
 	value := b.bindSubquery(s, link)
 	if !isRepeated {
-		s.query.sharedSubqueries[key] = sharedSubquery{value, b.values.volatileCallCount > volatileCallCount}
+		s.query.sharedSubqueries[key] = sharedSubquery{value, link, b.values.volatileCallCount > volatileCallCount}
 	}
 	return value
 }

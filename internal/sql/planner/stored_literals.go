@@ -20,8 +20,20 @@ import (
 // NormalizeView returns the text of a new view's query with such literals evaluated in environment, and with its names qualified.
 func NormalizeView(catalog Catalog, environment *expr.Environment, query string) (string, error) {
 	return runBinder(catalog, "", nil, func(b *binder) string {
-		return b.names.normalizeText(environment, parser.ParseQuery, query, func(node *pg.Node) { b.bindStatement(node) })
+		return b.normalizeQuery(environment, query)
 	})
+}
+
+// normalizeQuery is normalizeText for a view. It also adds an alias to each output whose name would differ between stored SQL and a statement.
+func (b *binder) normalizeQuery(environment *expr.Environment, query string) string {
+	normalize := func(text string) string {
+		b.neededAliases, b.relationCount = map[int32]string{}, 0
+		return b.names.normalizeText(environment, parser.ParseQuery, text, func(node *pg.Node) { b.bindStatement(node) })
+	}
+	if normalized := normalize(query); len(b.neededAliases) == 0 {
+		return normalized
+	}
+	return normalize(must(parser.AddAliases(query, b.neededAliases)))
 }
 
 // NormalizeTable is NormalizeView for the expressions of table. Those that previous also has are stored SQL.
@@ -34,7 +46,7 @@ func NormalizeTable(catalog Catalog, environment *expr.Environment, table, previ
 func QualifyView(catalog Catalog, query string) (string, error) {
 	return runBinder(catalog, "", nil, func(b *binder) string {
 		b.names.isStored, b.names.qualifiesPublic = true, true
-		return b.names.normalizeText(nil, parser.ParseQuery, query, func(node *pg.Node) { b.bindStatement(node) })
+		return b.normalizeQuery(nil, query)
 	})
 }
 
