@@ -13,8 +13,9 @@ import (
 // runOrdered reads a morsel one block at a time, so that it can stop after any of them.
 func (s *Scanner) runOrdered(ctx context.Context, morsel *Morsel, consume Consumer) (covered keys.Span, err error) {
 	isReverse, shouldStop := s.scan.options.IsReverse, false
-	consumeAndRecord := func(batch *vector.Batch) (_ bool, err error) {
-		shouldStop, err = consume(batch)
+	consumeAndRecord := func(batch *vector.Batch) (bool, error) {
+		isLast, err := consume(batch)
+		shouldStop = shouldStop || isLast
 		return shouldStop, err
 	}
 	parts := s.scan.listOrderedParts(morsel)
@@ -104,8 +105,7 @@ func (s *Scanner) runOrderedBlock(part *Morsel, consume Consumer) error {
 		slices.Reverse(m.order)
 	}
 	m.output.Gather(m.concatenation, m.order)
-	_, err := consume(m.output)
-	return err
+	return deliverInBatches(m.output, consume)
 }
 
 // addDecodedRows adds the rows of the overlay and the patches that pass the filter to the merger.
@@ -119,12 +119,16 @@ func (s *Scanner) addDecodedRows(part *Morsel) error {
 	m.decoded.Append(s.decoder.Finish())
 	s.Statistics.SegmentRowCount += int64(m.decoded.RowCount)
 	m.passedRows = vector.ListRows(m.passedRows, m.decoded.RowCount)
-	if s.filter != nil && m.decoded.RowCount > 0 {
-		rows, err := s.filter.Select(m.decoded, nil)
-		if err != nil {
-			return err
+	if s.filter != nil {
+		passedRows := m.passedRows[:0] // It overwrites only the rows that the filter has read.
+		for candidates := range slices.Chunk(m.passedRows, vector.BatchSize) {
+			rows, err := s.filter.Select(m.decoded, candidates)
+			if err != nil {
+				return err
+			}
+			passedRows = append(passedRows, rows...)
 		}
-		m.passedRows = append(m.passedRows[:0], rows...)
+		m.passedRows = passedRows
 	}
 	m.concatenation.AppendRows(m.decoded, m.passedRows)
 	m.positions = reader.AppendAddedPositions(m.positions, m.passedRows)

@@ -126,6 +126,43 @@ func TestStoppedScanResumesExactly(t *testing.T) {
 	})
 }
 
+// memoryRecorder is a types.Monitor that records the largest size of the results of expressions.
+type memoryRecorder struct{ sizeBytes, maxSizeBytes int64 }
+
+func (r *memoryRecorder) Report(growth int64) error {
+	r.sizeBytes += growth
+	r.maxSizeBytes = max(r.maxSizeBytes, r.sizeBytes)
+	return nil
+}
+
+func TestLargeOverlayIsFilteredAndDeliveredInBatches(t *testing.T) {
+	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
+		const rowCount = 6 * counterRowCount
+		c.writeRange(loadTS+10, counterRowCount, rowCount, 0)
+		resolver := &expr.Resolver{}
+		text, err := resolver.Call("concat", expr.NewColumn(1, types.Int8), expr.NewColumn(0, types.Int8))
+		require.NoError(t, err)
+		c.options.Filter = expr.NewCompare(expr.NotEqual, text, expr.NewConstant(types.NewString("5999959999"), types.Text))
+		for _, c.options.IsOrdered = range []bool{false, true} {
+			var values []int64
+			recorder := &memoryRecorder{}
+			c.options.Environment = &expr.Environment{Monitor: recorder}
+			statistics, err := runScan(c.options, c.takeTableViews(c.options.Table, laterTS), nil, func(batch *vector.Batch) (bool, error) {
+				require.LessOrEqual(t, batch.RowCount, vector.BatchSize)
+				values = append(values, batch.Columns[0].Ints...)
+				return true, nil
+			})
+			require.NoError(t, err)
+			if !c.options.IsOrdered {
+				slices.Sort(values)
+			}
+			require.Equal(t, listRange(0, rowCount-1), values)
+			require.Equal(t, Statistics{SegmentRowCount: rowCount}, statistics)
+			require.Zero(t, recorder.maxSizeBytes)
+		}
+	})
+}
+
 func TestConcurrentScansShareOneBuild(t *testing.T) {
 	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
 		const splitID = 4000

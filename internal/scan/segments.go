@@ -93,9 +93,17 @@ func (s *Scanner) decodePatches(morsel *Morsel) error {
 	return nil
 }
 
-func (s *Scanner) deliverSegmentRows(batch *vector.Batch, consume Consumer) error {
-	s.Statistics.SegmentRowCount += int64(batch.RowCount)
-	_, err := s.filterAndDeliver(batch, consume)
+func (s *Scanner) deliverSegmentRows(rows *vector.Batch, consume Consumer) error {
+	s.Statistics.SegmentRowCount += int64(rows.RowCount)
+	return deliverInBatches(rows, func(batch *vector.Batch) (bool, error) { return s.filterAndDeliver(batch, consume) })
+}
+
+// deliverInBatches passes all of rows to consume, vector.BatchSize at a time. An overlay may have any number of rows,
+// and each expression holds its results for a whole batch.
+func deliverInBatches(rows *vector.Batch, consume Consumer) (err error) {
+	for start := 0; start < rows.RowCount && err == nil; start += vector.BatchSize {
+		_, err = consume(rows.Slice(start, min(start+vector.BatchSize, rows.RowCount)))
+	}
 	return err
 }
 
