@@ -2,9 +2,11 @@ package exec
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"tessel/internal/expr"
 	"tessel/internal/plan"
@@ -20,6 +22,11 @@ const (
 	keysPerRoundTrip = 50
 	// Each attempt of a Retry has at least minRetryGrowth times as many leading rows as the one before.
 	minRetryGrowth = 4
+	// A fallback also follows a true error, which a scan for each outer row could delay by hours. So that error stands if the fallback
+	// has no row after minFallbackTimeout, and after fallbackTimeoutRatio times the duration of the first plan.
+	minFallbackTimeout   = 10 * time.Second
+	fallbackTimeoutRatio = 10
+	abandonedNote        = "Abandoned: the second plan has run instead"
 )
 
 var errAbandoned = errors.New("the speculative plan has exceeded its budget")
@@ -52,6 +59,9 @@ func (b *lookupBudget) chargeRows(out consumer) consumer {
 }
 
 func (x *execution) runSpeculation(node *plan.Node, out consumer) error {
+	if node.Speculation.IsStreamed {
+		return x.runFallback(node, out)
+	}
 	scope := *x
 	scope.lookupBudget = &lookupBudget{}
 	scope.lookupBudget.remaining.Store(node.Speculation.MaxLookupCount)
@@ -61,12 +71,47 @@ func (x *execution) runSpeculation(node *plan.Node, out consumer) error {
 	case err == nil:
 		return x.emitBuffer(buffer.rows, out.newSink())
 	case errors.Is(err, errAbandoned) || expr.IsValueError(err) || sqlerror.GetCode(err) == sqlerror.OutOfMemory:
-		x.statistics.addNote(node, "Abandoned: the second plan has run instead")
+		x.statistics.addNote(node, abandonedNote)
 		buffer.clear()
 		return x.run(node.Inputs[1], out)
 	default:
 		return err
 	}
+}
+
+// runFallback runs a plan.NewFallback.
+func (x *execution) runFallback(node *plan.Node, out consumer) error {
+	var hasRows atomic.Bool
+	observed := consumer{isConcurrent: out.isConcurrent, newSink: func() sink {
+		next := out.newSink()
+		return func(batch *vector.Batch) error {
+			if batch.RowCount > 0 {
+				hasRows.Store(true)
+			}
+			return next(batch)
+		}
+	}}
+	startTime := time.Now()
+	eagerErr := x.run(node.Inputs[0], observed)
+	if hasRows.Load() || !expr.IsValueError(eagerErr) {
+		return eagerErr
+	}
+	x.statistics.addNote(node, abandonedNote)
+	ctx, cancel := context.WithCancelCause(x.ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(max(minFallbackTimeout, fallbackTimeoutRatio*time.Since(startTime)), func() {
+		if !hasRows.Load() {
+			cancel(errAbandoned)
+		}
+	})
+	defer timer.Stop()
+	scope := *x
+	scope.ctx = ctx
+	err := scope.run(node.Inputs[1], observed)
+	if err != nil && errors.Is(context.Cause(ctx), errAbandoned) {
+		return eagerErr
+	}
+	return err
 }
 
 // withholdRows adds the rows of node to buffer, in their order.

@@ -242,6 +242,9 @@ func getTitle(node *Node) string {
 		words = append(words, initPlanKindNames[node.InitPlanKind], "InitPlan (sets "+target+")")
 	case KindSetOperation:
 		words = append(words, setOperationNames[node.SetOperation])
+	case KindSpeculation:
+		addWord(node.Speculation.IsStreamed, "Fallback")
+		addWord(!node.Speculation.IsStreamed, operatorNames[node.Kind])
 	default:
 		words = append(words, operatorNames[node.Kind])
 	}

@@ -7,6 +7,8 @@ const MaxAttemptCount = 3
 type Speculation struct {
 	// MaxLookupCount belongs to NewSpeculation.
 	MaxLookupCount int64
+	// IsStreamed is set by NewFallback.
+	IsStreamed bool
 	// RowFactor and SurplusRowCount belong to NewRetry.
 	RowFactor, SurplusRowCount float64
 }
@@ -19,6 +21,14 @@ func NewSpeculation(speculative, fallback *Node, maxLookupCount int64) *Node {
 		Kind: KindSpeculation, Types: unifyTypes(speculative, fallback), Inputs: []*Node{speculative, fallback},
 		Speculation: &Speculation{MaxLookupCount: maxLookupCount},
 	}
+}
+
+// NewFallback returns the rows of eager as they arrive, or those of fallback if eager raises a value error before its first row.
+// Both inputs have the same result, and no side effect, but eager may also fail for rows that the result does not need.
+func NewFallback(eager, fallback *Node) *Node {
+	node := NewSpeculation(eager, fallback, 0)
+	node.Speculation.IsStreamed = true
+	return node
 }
 
 // NewRetry runs input, which ends with limit, until it returns limit.Count rows or the LeadingRows node with parameterIndex in it

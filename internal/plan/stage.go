@@ -100,15 +100,20 @@ func (n *Node) IsPartial() bool {
 
 // MayCompareRowOrders reports whether two operators of the subtree n depend on the order of their input, as array_agg
 // or LIMIT does. If they read the same stored rows, those must arrive in the same order.
-func (n *Node) MayCompareRowOrders() bool {
-	count := 0
-	for _, node := range n.ListNodes() {
-		if node.Kind == KindWindow || node.Kind == KindDistinct || node.Limit != nil && !node.Limit.IsPartial || node.Kind == KindInitPlan && node.InitPlanKind == InitPlanArray ||
-			node.Aggregate != nil && slices.ContainsFunc(node.Aggregate.Calls, func(call AggregateCall) bool { return call.MayDependOnRowOrder() }) {
-			count++
-		}
+func (n *Node) MayCompareRowOrders() bool { return n.countOrderDependentNodes() > 1 }
+
+func (n *Node) countOrderDependentNodes() (count int) {
+	if n.Kind == KindSpeculation && n.Speculation.IsStreamed {
+		return n.Inputs[0].countOrderDependentNodes() // The fallback repeats those of the query.
 	}
-	return count > 1
+	if n.Kind == KindWindow || n.Kind == KindDistinct || n.Limit != nil && !n.Limit.IsPartial || n.Kind == KindInitPlan && n.InitPlanKind == InitPlanArray ||
+		n.Aggregate != nil && slices.ContainsFunc(n.Aggregate.Calls, func(call AggregateCall) bool { return call.MayDependOnRowOrder() }) {
+		count++
+	}
+	for _, input := range n.Inputs {
+		count += input.countOrderDependentNodes()
+	}
+	return count
 }
 
 // IsUnordered reports whether no plan can depend on the order of the rows of n.
@@ -121,7 +126,7 @@ func (n *Node) IsUnordered() bool {
 	case KindUnionAll:
 		return !slices.ContainsFunc(n.Inputs, func(input *Node) bool { return !input.IsUnordered() })
 	case KindSpeculation:
-		return n.Inputs[1].IsUnordered()
+		return n.Inputs[1].IsUnordered() || n.Speculation.IsStreamed && n.Inputs[0].IsUnordered()
 	case KindApply:
 		return !n.Join.KeepsRightOrder && n.Inputs[0].IsUnordered()
 	case KindFilter, KindProject, KindJoin, KindInitPlan, KindDistinct:

@@ -38,6 +38,16 @@ var fallibleSubqueries = []string{
 	"(6 / a.s > ALL (SELECT b.s FROM b WHERE b.k = a.k))::int",
 	"((SELECT sum(b.id / a.s) FROM b WHERE b.k = a.k) IN (SELECT id FROM c))::int",
 	"((1, 2) < (SELECT min(b.id / a.s), max(b.id) FROM b WHERE b.k = a.k))::int",
+	// These fail for rows of b alone, which only such a row of a needs.
+	"(SELECT sum(b.id / b.k) FROM b WHERE b.k = a.s)",
+	"(SELECT count(*) FILTER (WHERE b.id / b.k > 1) FROM b WHERE b.k = a.s)",
+	"(SELECT count(*) FROM b WHERE b.k = a.s AND b.id / b.k > 1)",
+	"(SELECT max(b.id / b.k) FROM b WHERE b.k = a.s GROUP BY b.k)",
+	"(SELECT count(DISTINCT v) FROM (SELECT b.id / b.k v FROM b WHERE b.k = a.s) q)",
+	"(SELECT b.id FROM b WHERE b.k = a.s AND b.id / b.k > 1 ORDER BY b.id LIMIT 1)",
+	"(SELECT x.id / x.s FROM a x WHERE x.id = a.id AND x.k / x.s > 0)",
+	"cardinality(ARRAY(SELECT b.id / b.k FROM b WHERE b.k = a.s))",
+	"(a.id IN (SELECT b.id / b.k FROM b WHERE b.k = a.s))::int",
 }
 
 // Each of guardingQueries needs the value of @ only where a.s is not 0.
@@ -74,21 +84,44 @@ func TestSubqueriesDoNotFailForExcludedRows(t *testing.T) {
 	}
 }
 
-func TestGuardsPrecedeSubqueriesAndJoinKeys(t *testing.T) {
-	const texts = "(VALUES (0, 'x'), (1, '1')) a (k, t)"
+const textsByKey = "(VALUES (0, 'x'), (1, '1')) a (k, t)"
+
+func TestGuardsPrecedeSubqueries(t *testing.T) {
+	t.Parallel()
+	reference, subjects := startReference(t), []engine{newMemoryEngine(*seed), startCluster(t).withSegments}
+	for _, sql := range []string{
+		"SELECT CASE WHEN d <> 0 THEN (SELECT sum(t::int) FROM @ WHERE k = d) END FROM generate_series(0, 1) d",
+		"SELECT CASE WHEN d <> 1 THEN (SELECT sum(t::int) FROM @ WHERE k = d) END FROM generate_series(0, 1) d",
+		"SELECT coalesce(nullif(d, 1), (SELECT sum(t::int) FROM @ WHERE k = d)) FROM generate_series(0, 1) d",
+		"SELECT (SELECT sum(t::int) FROM @ WHERE k = d) FROM generate_series(1, 300) d",
+		"SELECT d, s FROM generate_series(1, 300) d, LATERAL (SELECT sum(t::int) s FROM @ WHERE k = d) q",
+		"SELECT d FROM generate_series(1, 300) d WHERE d IN (SELECT t::int FROM @ WHERE k = d)",
+		"SELECT CASE WHEN d > 1 THEN d IN (SELECT t::int FROM @) END FROM generate_series(0, 1) d",
+		"SELECT CASE WHEN d > 0 THEN d IN (SELECT t::int FROM @) END FROM generate_series(0, 1) d",
+		"SELECT d > 0 AND d NOT IN (SELECT 1 / (k + 1) FROM @), (SELECT sum(t::int) FROM @ WHERE k = d + 1) FROM generate_series(0, 3) d",
+		// The hash joins of PostgreSQL also compute their keys before the other conditions.
+		"SELECT FROM (VALUES ('x'), ('1')) a (t), generate_series(1, 3) i WHERE length(t) > i AND t::int = i",
+	} {
+		query := statement{sql: strings.ReplaceAll(sql, "@", textsByKey)}
+		expected := reference.execute(t.Context(), query)
+		for _, subject := range subjects {
+			require.Empty(t, describeDifference(query, expected, subject.execute(t.Context(), query)))
+		}
+	}
+}
+
+func TestFallbackRepeatsNoRowAndNoSideEffect(t *testing.T) { compareOnCluster(t, "subquery_fallback") }
+
+func TestGuardsPrecedeSubqueriesOfGroupingSetsAndOuterJoins(t *testing.T) {
 	for name, sql := range map[string]string{
-		"case":     "SELECT CASE WHEN d <> 0 THEN (SELECT sum(t::int) FROM " + texts + " WHERE k = d) END FROM generate_series(0, 1) d",
-		"coalesce": "SELECT coalesce(nullif(d, 1), (SELECT sum(t::int) FROM " + texts + " WHERE k = d)) FROM generate_series(0, 1) d",
-		"in":       "SELECT CASE WHEN d > 1 THEN d IN (SELECT t::int FROM " + texts + ") END FROM generate_series(0, 1) d",
-		"rollup":   "SELECT sum((SELECT k FROM " + texts + " ORDER BY k / d LIMIT 1)) FILTER (WHERE d <> 0) FROM generate_series(0, 1) d GROUP BY ROLLUP (d)",
-		"on":       "SELECT FROM generate_series(0, 1) d LEFT JOIN generate_series(0, 1) e ON e = d AND CASE WHEN e <> 0 THEN (SELECT sum(k / d) FROM " + texts + ") > 0 END",
-		"join key": "SELECT FROM (VALUES ('x'), ('1')) a (t), generate_series(1, 3) i WHERE length(t) > i AND t::int = i",
+		"rollup": "SELECT sum((SELECT k FROM @ ORDER BY k / d LIMIT 1)) FILTER (WHERE d <> 0) FROM generate_series(0, 1) d GROUP BY ROLLUP (d)",
+		"on":     "SELECT FROM generate_series(0, 1) d LEFT JOIN generate_series(0, 1) e ON e = d AND CASE WHEN e <> 0 THEN (SELECT sum(k / d) FROM @) > 0 END",
 	} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.ExpectFailure(t, "K138", "division by zero|invalid input syntax") {
+			if knownbug.ExpectFailure(t, "K138", "division by zero") {
 				return
 			}
-			mustExecute(t, newMemoryEngine(1), sql)
+			mustExecute(t, newMemoryEngine(1), strings.ReplaceAll(sql, "@", textsByKey))
 		})
 	}
 }

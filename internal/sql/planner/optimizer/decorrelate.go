@@ -13,6 +13,11 @@ type decorrelator struct {
 	columns *logical.ColumnAllocator
 	// guard is the Guard of the join that is being rewritten.
 	guard *expr.Expr
+	// joinsFirst is set if the aggregate of that join's subquery may take only rows that have a match.
+	joinsFirst bool
+	// isFallback rules out the rewrites that may fail for unneeded rows. Otherwise they set needsFallback, unless it is nil.
+	isFallback    bool
+	needsFallback *bool
 }
 
 // decorrelate rewrites joins so that their right input does not refer to their left input.
@@ -31,7 +36,13 @@ func (d decorrelator) decorrelateJoin(node *logical.Node) *logical.Node {
 		join.Kind = plan.LeftJoin
 		node = logical.New(join, nil, left, right)
 	}
+	isFallible := (d.isFallback || d.needsFallback != nil) && mayFailForUnneededRows(node, join)
 	if !node.IsCorrelatedJoin() {
+		if isFallible && d.isFallback {
+			return d.runIfAnyRowIsGuarded(guardPlainJoin(node, join), join.Guard)
+		} else if isFallible {
+			*d.needsFallback = true
+		}
 		return guardPlainJoin(node, join)
 	}
 	if right.IsVolatile {
@@ -44,18 +55,26 @@ func (d decorrelator) decorrelateJoin(node *logical.Node) *logical.Node {
 		left, join.Guard = logical.NewProject(left, []*expr.Expr{column}, []*expr.Expr{join.Guard}), column
 		node = node.WithInputs(left, right)
 	}
-	d.guard = join.Guard
+	perRow := pushIntoSubquery(node, join)
+	d.guard, d.joinsFirst = join.Guard, isFallible && d.isFallback
+	if d.joinsFirst && !mayFailOnlyInAggregate(right) {
+		return perRow
+	}
 	var extended *logical.Node
 	if join.Kind == plan.InnerJoin || (join.Kind == plan.LeftJoin && join.Condition == nil) {
 		if extended = d.extendRows(join.Kind, left, right); extended != nil {
 			extended = logical.NewFilter(extended, join.Condition)
 		}
 	}
-	pulled, perRow := d.pullIntoJoin(node, join), pushIntoSubquery(node, join)
+	pulled := d.pullIntoJoin(node, join)
 	if extended == nil && pulled == nil {
 		extended = d.unnestJoins(perRow)
 	}
-	return chooseCheapest(extended, pulled, perRow)
+	result := chooseCheapest(extended, pulled, perRow)
+	if isFallible && !d.isFallback && result != perRow {
+		*d.needsFallback = true
+	}
+	return result
 }
 
 // pushIntoSubquery keeps the right input correlated. It runs once per row, so the
@@ -90,7 +109,9 @@ func (d decorrelator) pullIntoJoin(node *logical.Node, join logical.Join) *logic
 	if _, _, others := logical.SplitEqualities(conditions, left.Outputs, right.Outputs); len(others) > 0 || join.Kind == plan.SingleJoin {
 		conditions = slices.Insert(conditions, 0, d.guard)
 	}
-	join.Condition, join.Test, join.Guard = expr.NewAnd(conditions...), guardParts(d.guard, join.Test, left.Outputs.IsUsedBy), nil
+	// Without conditions, the operands of the Test may become keys, so the right one cannot read the guard.
+	isGuarded := func(part *expr.Expr) bool { return len(conditions) > 0 || left.Outputs.IsUsedBy(part) }
+	join.Condition, join.Test, join.Guard = expr.NewAnd(conditions...), guardParts(d.guard, join.Test, isGuarded), nil
 	return logical.New(join, node.Defined, left, right)
 }
 

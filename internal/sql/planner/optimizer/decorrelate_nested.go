@@ -23,7 +23,7 @@ func (d decorrelator) unnestJoins(node *logical.Node) *logical.Node {
 		return nil // The joins would evaluate rows that no run of the subquery reaches.
 	case join.Kind == plan.InnerJoin && !hasOrder(left) && !hasOrder(right):
 		return d.joinWithFirstInput(left, right)
-	case !join.Kind.HasRightColumns() && isRepeatable(left):
+	case !join.Kind.HasRightColumns() && isRepeatable(left, false):
 		return d.joinWithMatchedValues(node, join.Kind)
 	default:
 		return nil
@@ -85,16 +85,18 @@ func (d decorrelator) joinWithMatchedValues(node *logical.Node, kind plan.JoinKi
 	return logical.New(logical.Join{Kind: kind, Condition: expr.NewAnd(equalities...)}, node.Defined, left, matched)
 }
 
-// isRepeatable reports whether two evaluations of node in one statement return the same rows.
-func isRepeatable(node *logical.Node) bool {
+// isRepeatable reports whether two evaluations of node in one statement return the same rows. It is false for a table function unless acceptsFunctions is set.
+func isRepeatable(node *logical.Node, acceptsFunctions bool) bool {
 	switch operator := node.Operator.(type) {
+	case logical.TableFunction:
+		return acceptsFunctions && !node.IsVolatile
 	case logical.Scan:
 		return operator.VirtualSchema == ""
 	case logical.Aggregate:
-		return len(operator.Calls) == 0 && isRepeatable(node.Inputs[0]) &&
+		return len(operator.Calls) == 0 && isRepeatable(node.Inputs[0], acceptsFunctions) &&
 			!slices.ContainsFunc(operator.GroupBy, func(key *expr.Expr) bool { return key.Type.Class() != types.ClassInt })
 	case logical.Filter, logical.Project, logical.Join, logical.Sort, logical.Values, logical.Barrier:
-		return !node.IsVolatile && !slices.ContainsFunc(node.Inputs, func(input *logical.Node) bool { return !isRepeatable(input) })
+		return !node.IsVolatile && !slices.ContainsFunc(node.Inputs, func(input *logical.Node) bool { return !isRepeatable(input, acceptsFunctions) })
 	default:
 		return false
 	}

@@ -41,6 +41,9 @@ func (d decorrelator) extendRows(kind plan.JoinKind, left, right *logical.Node) 
 		}
 	case logical.Aggregate:
 		if input, conditions := pullConditions(right.Inputs[0], left.Outputs); input != nil && hasOneRow(right) {
+			if d.joinsFirst {
+				return d.aggregateAfterJoin(left, right, input, conditions)
+			}
 			return chooseCheapest(d.aggregateBeforeJoin(left, right, input, conditions), d.aggregateAfterJoin(left, right, input, conditions))
 		}
 	case logical.Limit:

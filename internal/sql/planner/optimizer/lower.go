@@ -20,9 +20,9 @@ type lowering struct {
 	// barrierOperands holds the operands of the barriers that have been lowered.
 	barrierOperands []*expr.Expr
 	hasBarrier      bool
-	// speculativeNodes has the speculative version of a node that is not lowered yet.
-	speculativeNodes map[*logical.Node]*logical.Node
-	speculation      speculation
+	// speculativeNodes has the speculative version of a node that is not lowered yet, and fallbackNodes its fallback.
+	speculativeNodes, fallbackNodes map[*logical.Node]*logical.Node
+	speculation                     speculation
 	// hasLazyInitPlan rules speculation out, which could run a subquery with side effects that the other plan does not reach.
 	hasLazyInitPlan bool
 }
@@ -171,6 +171,9 @@ func (l *lowering) lowerColumns(node *logical.Node, values []*expr.Expr) *plan.N
 }
 
 func (l *lowering) lower(node *logical.Node, r request) stream {
+	if fallbackNode := l.fallbackNodes[node]; fallbackNode != nil {
+		return l.lowerFallback(node, fallbackNode, r)
+	}
 	if speculativeNode := l.speculativeNodes[node]; speculativeNode != nil {
 		return l.lowerSpeculation(node, speculativeNode, r)
 	}

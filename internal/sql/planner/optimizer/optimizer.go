@@ -15,7 +15,7 @@
 //     keeps each operator on the stores for as long as it can run there.
 //  6. plan.Distribute moves the operators that need an exchange to the stores.
 //
-// Passes 3 to 5 may run a second time, for a speculative plan; see speculate.go.
+// Passes 3 to 5 may run again, for a speculative plan or a fallback; see speculate.go and fallback.go.
 //
 // Estimates affect only speed, never the result.
 package optimizer
@@ -31,7 +31,7 @@ import (
 // Optimize returns the physical plan of query.
 func Optimize(query logical.Query) *plan.Node {
 	l := &lowering{columns: query.Columns, parameters: map[logical.ColumnID]int{}, parameterCount: query.ParameterCount}
-	l.speculativeNodes = map[*logical.Node]*logical.Node{}
+	l.speculativeNodes, l.fallbackNodes = map[*logical.Node]*logical.Node{}, map[*logical.Node]*logical.Node{}
 	l.hasLazyInitPlan = slices.ContainsFunc(query.InitPlans, func(initPlan logical.InitPlan) bool { return initPlan.IsLazy })
 	for _, initPlan := range query.InitPlans {
 		l.addParameter(initPlan.Column.Index)
@@ -70,8 +70,9 @@ func Optimize(query logical.Query) *plan.Node {
 
 // rewrite runs the passes before the lowering of outputs over node. stored has the optimized InitPlans whose rows node may read.
 func (l *lowering) rewrite(node *logical.Node, outputs []*expr.Expr, stored []logical.InitPlan) *logical.Node {
-	if node = l.normalize(node, outputs, stored); !l.hasLazyInitPlan && mayGainFromSpeculation(node, false) {
-		return l.addSpeculativeNode(node)
+	node = l.normalize(node, outputs, stored)
+	if isSpeculated := mayGainFromSpeculation(node, false); !l.hasLazyInitPlan && (isSpeculated || hasFallibleSubquery(node)) {
+		return l.addSpeculativeNode(node, isSpeculated)
 	}
 	return l.rewriteJoins(node)
 }
@@ -86,7 +87,11 @@ func (l *lowering) normalize(node *logical.Node, outputs []*expr.Expr, stored []
 
 // rewriteJoins runs the other passes of rewrite.
 func (l *lowering) rewriteJoins(node *logical.Node) *logical.Node {
-	if decorrelated := (decorrelator{columns: l.columns}).decorrelate(node); decorrelated != node {
+	return l.rewriteJoinsWith(decorrelator{columns: l.columns}, node)
+}
+
+func (l *lowering) rewriteJoinsWith(d decorrelator, node *logical.Node) *logical.Node {
+	if decorrelated := d.decorrelate(node); decorrelated != node {
 		node = pushFilters(decorrelated, nil)
 	}
 	return l.reorderJoins(l.convertToAntiJoins(l.aggregateEarly(l.shareGroupingSets(node))))

@@ -23,17 +23,23 @@ type speculation struct {
 	expressionCost float64
 }
 
-// addSpeculativeNode is rewriteJoins, and adds the speculative version of its result to l.speculativeNodes.
+// addSpeculativeNode is rewriteJoins, and adds the other versions of its result to l.fallbackNodes and, if isSpeculated, to l.speculativeNodes.
 // That leaves out the operators at the top that must run only once, such as the defaults of an INSERT.
-func (l *lowering) addSpeculativeNode(node *logical.Node) *logical.Node {
+func (l *lowering) addSpeculativeNode(node *logical.Node, isSpeculated bool) *logical.Node {
 	if !node.IsVolatile {
-		result := l.rewriteJoins(node)
-		l.speculativeNodes[result] = l.rewriteJoins(l.limitJoinInputs(markSpeculative(node)))
+		needsFallback := false
+		result := l.rewriteJoinsWith(decorrelator{columns: l.columns, needsFallback: &needsFallback}, node)
+		if isSpeculated {
+			l.speculativeNodes[result] = l.rewriteJoins(l.limitJoinInputs(markSpeculative(node)))
+		}
+		if needsFallback {
+			l.fallbackNodes[result] = l.rewriteJoinsWith(decorrelator{columns: l.columns, isFallback: true}, node)
+		}
 		return result
 	}
 	switch node.Operator.(type) {
 	case logical.Project, logical.Sort, logical.Distinct, logical.Limit, logical.Window:
-		return node.MapInputs(l.addSpeculativeNode)
+		return node.MapInputs(func(input *logical.Node) *logical.Node { return l.addSpeculativeNode(input, isSpeculated) })
 	default:
 		return l.rewriteJoins(node)
 	}
@@ -119,17 +125,19 @@ func (l *lowering) lowerSpeculation(node, speculativeNode *logical.Node, r reque
 		return result
 	}
 	layout := l.columns.ListColumns(r.columns.Intersect(node.Outputs))
-	toLayout := func(s stream) *plan.Node {
-		s = s.gatherFor(r)
-		return newProject(s.node, l.newCompiler(s.layout).ApplyAll(layout))
-	}
 	budget := max((estimateCost(node)+l.speculation.expressionCost)/lookupCost, minLookupBudget)
-	fallback := toLayout(result)
+	fallback := l.gatherInLayout(result, layout, r)
 	if mayStopEarly(fallback) {
 		budget = minLookupBudget
 	}
 	return stream{
-		node:   plan.NewSpeculation(toLayout(speculative), fallback, int64(min(budget, maxLookupBudget))),
+		node:   plan.NewSpeculation(l.gatherInLayout(speculative, layout, r), fallback, int64(min(budget, maxLookupBudget))),
 		layout: layout, isOrdered: result.isOrdered && speculative.isOrdered,
 	}
+}
+
+// gatherInLayout returns the gateway plan of s, the result of r, whose columns are exactly layout.
+func (l *lowering) gatherInLayout(s stream, layout []*expr.Expr, r request) *plan.Node {
+	s = s.gatherFor(r)
+	return newProject(s.node, l.newCompiler(s.layout).ApplyAll(layout))
 }

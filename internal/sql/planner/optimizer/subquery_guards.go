@@ -93,5 +93,10 @@ func runIf(guard *expr.Expr, node *plan.Node) *plan.Node {
 	if guard == nil {
 		return node
 	}
-	return plan.NewLimit(node, plan.Limit{Count: newCase(guard, expr.NewConstant(types.Null, types.Int8), expr.NewBigint(0))})
+	return plan.NewLimit(node, plan.Limit{Count: newGuardedRowCount(guard)})
+}
+
+// newGuardedRowCount returns the count of a limit that keeps all rows if guard is true, and otherwise none.
+func newGuardedRowCount(guard *expr.Expr) *expr.Expr {
+	return newCase(guard, expr.NewConstant(types.Null, types.Int8), expr.NewBigint(0))
 }
