@@ -290,6 +290,9 @@ func describeConstraints(state State, table class) (rows []row) {
 			values["conbin"] = described.argument
 		}
 		describeInheritedConstraint(state, table, described, values)
+		if described.isUnfinishedCheck() {
+			values["conislocal"] = false // pg_dump writes an invalid CHECK only if conislocal is true.
+		}
 		rows = append(rows, values)
 	}
 	return rows

@@ -51,7 +51,10 @@ func listComments(state State, relation *catalog.Relation) (comments []comment) 
 	}
 	if relation.Table != nil {
 		for _, described := range listConstraints(state, classes[0]) {
-			add(catalog.FormatPartKey("constraint", described.name), comment{oid: described.oid, catalogName: "pg_constraint"})
+			// pg_dump writes the comment even of a CHECK that it omits.
+			if !described.isUnfinishedCheck() {
+				add(catalog.FormatPartKey("constraint", described.name), comment{oid: described.oid, catalogName: "pg_constraint"})
+			}
 		}
 	}
 	return comments

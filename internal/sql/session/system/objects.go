@@ -303,6 +303,9 @@ func listConstraints(state State, table class) (constraints []constraint) {
 	return constraints
 }
 
+// isUnfinishedCheck reports whether c is a CHECK whose build has not succeeded, and so must not reach a dump.
+func (c constraint) isUnfinishedCheck() bool { return c.keywords == "CHECK" && !c.isValid }
+
 // listOrdinals returns the columns of table that c constrains.
 func (c constraint) listOrdinals(table *schema.Table) (ordinals []int) {
 	if c.index != nil {
