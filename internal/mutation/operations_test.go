@@ -67,6 +67,14 @@ var operationMutations = []mutation{
 	},
 	{
 		"a batch of a subscription overtakes a change of its row", "subscription/apply/table_changes.go",
-		"other.lastChanges[string(key)] != nil", "other.lastChanges[string(key)] != nil && false", "integration/subscription OrderOfEachRow",
+		"other.lastChanges[string(key)] != nil", "other.lastChanges[string(key)] != nil && false", "subscription/apply DefersTheRows",
+	},
+	{
+		"a batch of a subscription keeps its locks while an earlier one is blocked", "subscription/apply/batch.go",
+		"time.After(predecessorTimeout)", "time.After(time.Hour)", "integration/subscription ReleasesItsLocks",
+	},
+	{
+		"a subscription skips the change of a missing row", "subscription/apply/table_statements.go",
+		"return rowCount != 1 }", "return rowCount > 1 }", "integration/subscription StopsUntilItsRemedy",
 	},
 }

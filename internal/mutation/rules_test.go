@@ -340,6 +340,10 @@ var mutations = []mutation{
 		"m.region.recentWrites.forgetThrough(m.index)", "", "mvcc StagedFile",
 	},
 	{
+		"a check from before the end of a staging still counts", "mvcc/staging_commands.go",
+		"m.region.recentWrites.forgetThrough(m.index)", "", "mvcc EndOfAStaging",
+	},
+	{
 		"lost outputs of an exchange are not produced again", "sql/distributor/exchange.go",
 		"return o.reproduce(ctx, &lost)", "return nil", "integration/queries Exchange|Outputs",
 	},

@@ -66,14 +66,23 @@ func TestStagedFileHasTheEffectOfItsMutations(t *testing.T) {
 }
 
 func TestCheckFromBeforeAStagedFileIsRepeated(t *testing.T) {
-	s := openSplitStore(t)
-	s.write(10, s.newPut("z", 1))
-	insert := newPrewrite(newTransaction(35, "n050"), s.newPut("n050", 1))
-	_, err := s.engine.CheckPrewrite(s.regions[1].descriptor.ID(), insert.GetPrewrite())
-	require.NoError(t, err)
-	require.NotZero(t, insert.GetPrewrite().CheckedIndex)
-	require.Equal(t, mvcc.StatusOK, s.apply(keys.Key("n"), s.newStagedRows(newTransaction(31, "a"), true)).Status)
-	require.Equal(t, mvcc.StatusWriteConflict, s.apply(keys.Key("n"), insert).Status)
+	// The first run of a staging changes the region's list of stagings, which invalidates earlier checks by itself.
+	for name, isFirstRun := range map[string]bool{"first run": true, "later run": false} {
+		t.Run(name, func(t *testing.T) {
+			s, importer := openSplitStore(t), newTransaction(31, "a")
+			s.write(10, s.newPut("z", 1))
+			if !isFirstRun {
+				s.stageRow(importer, fileVersionTS, s.newPut("y", 1))
+			}
+			insert := newPrewrite(newTransaction(35, "n050"), s.newPut("n050", 1))
+			_, err := s.engine.CheckPrewrite(s.regions[1].descriptor.ID(), insert.GetPrewrite())
+			require.NoError(t, err)
+			require.NotZero(t, insert.GetPrewrite().CheckedIndex)
+			require.Equal(t, mvcc.StatusOK, s.apply(keys.Key("n"), s.newStagedRows(importer, true)).Status)
+			require.NotZero(t, s.engine.IngestedByteCount.Load())
+			require.Equal(t, mvcc.StatusWriteConflict, s.apply(keys.Key("n"), insert).Status)
+		})
+	}
 }
 
 func TestStagedFileIsAppliedAgainAfterAPowerLoss(t *testing.T) {
