@@ -19,7 +19,7 @@ var rowLockMutations = []mutation{
 		"a shared lock is not verified after an upgrade", "txn/row_lock.go",
 		"if lock.isShared && !t.HasWritten", "if lock.mode == protocol.RowLockShared && !t.HasWritten", "txn LostSharedLock",
 	},
-	{"a query does not check its row locks", "txn/row_lock_check.go", "group.checkedTS < checkTS", "false", "integration/isolation NeverMerges"},
+	{"a query does not check its row locks", "txn/row_lock_check.go", "group.checkedTS < checkTS", "group.checkedTS < checkTS && false", "integration/isolation NeverMerges"},
 	{"a new leader grants before its recovery", "store/concurrency/leadership.go", "return found, found.isReady()", "return found, true", "integration/isolation OneWinner"},
 	{"a gateway accepts the grant of a former leader", "txn/row_lock_registry.go", "!version.IsBefore(r.getMinVersionLocked(string(key)))", "true", "integration/isolation GrantThatArrives"},
 	{"a finished owner is granted a lock", "store/rowlock/table.go", "if notice.GetHasUnansweredRequest() {", "if false {", "store/rowlock FinishedOwner"},
