@@ -131,3 +131,29 @@ func TestDisputedRegionKeepsItsReplicasBesideADecommission(t *testing.T) {
 		f.First.RequireResult("SELECT note FROM accounts WHERE id = 7", "original")
 	})
 }
+
+func TestDisputedRegionKeepsTheReplicaOfADownStoreUntilItsDecommission(t *testing.T) {
+	for name, isDecommissioned := range map[string]bool{"returns": false, "decommissioned": true} {
+		t.Run(name, func(t *testing.T) {
+			harness.RunVerifyTest(t, 3, func(t *testing.T, f harness.Fixture) {
+				f.DamageRows("store-1", "")
+				f.DamageRows("store-2", "")
+				hasReplica := "SELECT 'store-3' = ANY (replica_nodes), cardinality(replica_nodes) FROM tessel.regions WHERE region_id = " + f.FindDisputedRegion()
+				f.AddStore()
+				f.Crash("store-3")
+				time.Sleep(2 * time.Minute)
+				f.First.RequireResult(hasReplica, "t|3")
+				if isDecommissioned {
+					f.First.Run("CALL tessel.start_decommission('store-3')")
+					time.Sleep(time.Minute)
+					f.First.RequireResult(hasReplica, "f|3")
+					return
+				}
+				f.Restart("store-3")
+				time.Sleep(10 * time.Second)
+				f.RepairDisputedRegion("store-3")
+				f.First.RequireResult("SELECT note FROM accounts WHERE id = 7", "original")
+			})
+		})
+	}
+}

@@ -125,7 +125,8 @@ func (s *Scheduler) planRepair(region *region) []*store {
 		return removeStore(stores, selectWorstStore(stores, region.table))
 	}
 	kept := stores
-	if index := slices.IndexFunc(stores, s.isLost); index >= 0 {
+	isReplaceable := func(member *store) bool { return s.isLost(member) && (!member.MayReturn || !region.isDisputed()) }
+	if index := slices.IndexFunc(stores, isReplaceable); index >= 0 {
 		kept = removeStore(stores, stores[index])
 	} else if index = slices.IndexFunc(stores, func(store *store) bool { return store.State == StoreDecommissioning }); index >= 0 && !region.isDisputed() {
 		kept = removeStore(stores, stores[index])
