@@ -16,6 +16,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
+	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
 )
 
@@ -44,10 +45,11 @@ func (j Job) Start(ctx context.Context) (summary string, err error) {
 	} else if ownerID == "" {
 		ownerID = strings.ToLower(rand.Text())
 	}
+	var lastEpoch uint64
 	if isRunning {
 		err = destination.CheckOwner(ctx, ownerID)
 	} else {
-		err = j.prepareLog(ctx, destination, ownerID, startTS)
+		lastEpoch, err = j.prepareLog(ctx, destination, ownerID, seen.ThroughTS, startTS)
 	}
 	if err != nil {
 		return "", err
@@ -56,7 +58,7 @@ func (j Job) Start(ctx context.Context) (summary string, err error) {
 		if record.State != seen.State || record.URL != seen.URL || record.OwnerID != seen.OwnerID {
 			return catalog.NewConflict("The continuous backup has been started or stopped meanwhile.")
 		} else if !isRunning {
-			resumed := catalog.ContinuousBackup{State: catalog.BackupRunning, Epoch: record.Epoch, OwnerID: ownerID, StartTS: startTS}
+			resumed := catalog.ContinuousBackup{State: catalog.BackupRunning, Epoch: max(record.Epoch, lastEpoch), OwnerID: ownerID, StartTS: startTS}
 			if resumed.ThroughTS = startTS; record.URL == j.Location.Url {
 				resumed.EarlierCoverage = *record.GetCoverage()
 			}
@@ -72,12 +74,22 @@ func (j Job) Start(ctx context.Context) (summary string, err error) {
 	return j.waitForFirstFull(ctx, startTS, !isRunning)
 }
 
-// prepareLog claims the location for a log that starts at startTS.
-func (j Job) prepareLog(ctx context.Context, destination *archive.Archive, ownerID string, startTS protocol.Timestamp) error {
+// prepareLog claims the location for a log that starts at startTS, and returns the last epoch there. This cluster's log has ended at endTS.
+func (j Job) prepareLog(ctx context.Context, destination *archive.Archive, ownerID string, endTS, startTS protocol.Timestamp) (lastEpoch uint64, _ error) {
 	if err := destination.Claim(ctx, ownerID); err != nil {
-		return err
+		return 0, err
 	}
-	return j.advanceHold(ctx, startTS, true)
+	recordedTS, err := destination.ReadRecordedEnd(ctx)
+	if err != nil {
+		return 0, err
+	} else if recordedTS > endTS && startTS.Sub(recordedTS) < timeouts.BackupLagLimit {
+		return 0, sqlerror.New(sqlerror.ObjectInUse, "another cluster has extended the log at the location until %s", archive.FormatTime(recordedTS)).
+			WithHint("A copy of a cluster needs a new location. If the other cluster has stopped, repeat the command %s after that time.", timeouts.BackupLagLimit)
+	}
+	if lastEpoch, err = destination.ReadLastEpoch(ctx); err != nil {
+		return 0, err
+	}
+	return lastEpoch, j.advanceHold(ctx, startTS, true)
 }
 
 // waitForFirstFull also waits until the log has passed startTS. It stops a new backup whose storage or tables are unusable.

@@ -51,8 +51,10 @@ type worker struct {
 	fullFailureCount int
 	// recordedTS is the highest ThroughTS that the stored record is known to have had.
 	recordedTS protocol.Timestamp
-	// isHistoryChecked is set once the location is known to have no later history. Only extendLog uses it.
-	isHistoryChecked bool
+	// claim excludes the workers of copies of the cluster, which the record cannot fence.
+	claim archive.EpochClaim
+	// hasClaimed is set once claimLog has succeeded. Only extendLog uses it.
+	hasClaimed bool
 	// hasProgress makes the next heartbeat immediate.
 	hasProgress syncutil.Signal
 }
@@ -66,7 +68,7 @@ func runWorker(ctx context.Context, services Job, seenEpoch uint64, gatewayName 
 		return err
 	}
 	services.failedStores = &failedStores{}
-	w := &worker{Job: services, logger: logger, record: *record, recordedTS: record.ThroughTS, hasProgress: syncutil.NewSignal()}
+	w := &worker{Job: services, logger: logger, record: *record, recordedTS: record.ThroughTS, claim: archive.NewEpochClaim(record.Epoch), hasProgress: syncutil.NewSignal()}
 	w.Location, w.Options, w.ReportProgress = record.GetLocation(), record.BackupOptions, func(string) {}
 	if w.destination, err = archive.Open(withoutWaiting(w.Location), w.FS); err != nil {
 		return err
@@ -134,8 +136,8 @@ func (w *worker) extendLog(ctx context.Context) error {
 		case ctx.Err() != nil:
 		case err != nil && clustererror.Convert(err).Code == sqlerror.SnapshotTooOld:
 			return w.recordLostChanges(ctx, record)
-		case errors.Is(err, errRolledBack):
-			return w.recordFailure(ctx, record, err.Error()+". Start the backup again, at a new location if the original cluster still runs")
+		case errors.Is(err, errRolledBack), errors.Is(err, archive.ErrEpochClaimed):
+			return w.recordFailure(ctx, record, err.Error()+". Start the backup again, at a new location if another cluster still uses this one")
 		case err != nil:
 			w.editRecord(func(record *catalog.ContinuousBackup) { w.recordError(&record.LogError, "extend its log", err) })
 			timeutil.Sleep(ctx, timeouts.BackupHeartbeatInterval)
@@ -163,7 +165,7 @@ func (w *worker) writeNextPiece(ctx context.Context, record catalog.ContinuousBa
 	if w.editRecord(func(record *catalog.ContinuousBackup) { record.LacksLocation = err != nil }); err != nil {
 		return archive.Interval{}, false, err
 	}
-	if err := w.checkHistory(ctx, record); err != nil {
+	if err := w.claimLog(ctx, record); err != nil {
 		return archive.Interval{}, false, err
 	}
 	now, err := w.Meta.GetTimestamp(ctx)
@@ -180,16 +182,21 @@ func (w *worker) writeNextPiece(ctx context.Context, record catalog.ContinuousBa
 	return interval, interval.ThroughTS == now, w.writePiece(ctx, w.destination, piece, recordedTS)
 }
 
-// checkHistory precedes the worker's first piece. The stored record never goes back, unless the cluster has lost that write.
-func (w *worker) checkHistory(ctx context.Context, record catalog.ContinuousBackup) error {
-	if w.isHistoryChecked {
-		return nil
+// claimLog precedes each piece. It also fails after a successor in this cluster has begun, which recordFailure then reports.
+func (w *worker) claimLog(ctx context.Context, record catalog.ContinuousBackup) error {
+	if w.hasClaimed {
+		if hasClaim, err := w.destination.HasEpochClaim(ctx, w.claim); hasClaim || err != nil {
+			return err
+		}
 	}
+	// The stored record never goes back, unless the cluster has lost that write. Such a cluster must not remove the claim of its original.
 	recordedTS, err := w.destination.ReadRecordedEnd(ctx)
 	if err == nil && recordedTS > record.ThroughTS {
 		return errRolledBack
+	} else if err == nil {
+		err = w.destination.ClaimEpoch(ctx, w.claim)
 	}
-	w.isHistoryChecked = err == nil
+	w.hasClaimed = err == nil
 	return err
 }
 

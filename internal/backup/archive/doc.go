@@ -9,6 +9,7 @@
 // A continuous backup is such full backups and a log of pieces, each with the changes between two timestamps:
 //
 //	owner-ID                                 claims the location for one cluster
+//	epochs/EPOCH-RANDOM                      empty; claims the log for one gateway, against those of copies of the cluster
 //	head.json                                the end of the log, and the only file with content that is replaced
 //	probe                                    empty; written after an error, to find a gateway that can write
 //	full/TIMESTAMP/                          a full backup at the end of some piece

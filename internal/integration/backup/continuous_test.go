@@ -182,7 +182,7 @@ func TestRestoreRefusesEachMissingOrDamagedFile(t *testing.T) {
 		c.Run("CALL tessel.stop_continuous_backup()")
 		restore, paths := formatCall("restore_backup", "into_schema => 'past'"), listFiles(t, volume, harness.BackupPath)
 		// The first piece ends at the full backup.
-		unneeded := []string{selectPaths(paths, "/owner-")[0], selectPaths(paths, "/piece-")[0]}
+		unneeded := []string{selectPaths(paths, "/owner-")[0], selectPaths(paths, "/epochs/")[0], selectPaths(paths, "/piece-")[0]}
 		require.Len(t, selectPaths(paths, "/changes-"), 3)
 		for _, path := range slices.DeleteFunc(paths, func(path string) bool { return slices.Contains(unneeded, path) }) {
 			for _, edit := range []func([]byte) []byte{
@@ -271,7 +271,9 @@ func TestContinuousBackupRefusesBadLocationsAndKeepsSecrets(t *testing.T) {
 		c := f.First
 		c.Run(harness.AccountsSchema + "; CREATE USER ann PASSWORD 'secret'")
 		c.RequireError("CALL tessel.stop_continuous_backup()", sqlerror.UndefinedObject)
-		c.RequireError(formatCall("start_continuous_backup", "keep => '1s'"), sqlerror.InvalidParameterValue)
+		for _, option := range []string{"keep => '1s'", "keep => '14'", "keep => '1 day 14'", "max_lag => '24'", "full_interval => '12'"} {
+			c.RequireError(formatCall("start_continuous_backup", option), sqlerror.InvalidParameterValue)
+		}
 		// Only /backups is shared.
 		c.RequireError("CALL tessel.start_continuous_backup('/local', '', '', '')", sqlerror.IOError)
 		c.RequireResult("SELECT state FROM tessel.continuous_backup", "stopped")

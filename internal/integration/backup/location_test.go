@@ -1,7 +1,9 @@
 package backup_test
 
 import (
+	"fmt"
 	"io/fs"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -130,5 +132,53 @@ func TestOldCopyOfTheClusterDoesNotExtendTheLog(t *testing.T) {
 		c.RequireResult("SELECT state, error LIKE '%old copy%', (SELECT count(*) FROM accounts) FROM tessel.continuous_backup", "failed|t|3")
 		c.Run(formatCall("restore_backup", "into_schema => 'restored'"))
 		c.RequireResult("SELECT count(*) FROM restored.accounts", "2")
+
+		c.Run("DROP SCHEMA restored CASCADE")
+		c.Run(formatCall("start_continuous_backup"))
+		c.Run(formatCall("restore_backup", "into_schema => 'restarted'"))
+		c.RequireResult("SELECT state, (SELECT count(*) FROM restarted.accounts) FROM tessel.continuous_backup", "running|3")
 	})
+}
+
+func TestClusterAndItsCopyDoNotBothExtendTheLog(t *testing.T) {
+	for _, copyDelay := range []time.Duration{0, 300 * time.Millisecond, 2 * time.Second} {
+		t.Run(copyDelay.String(), func(t *testing.T) {
+			harness.RunWithVolume(t, func(t *testing.T, volume *harness.BackupVolume) {
+				options := testcluster.Options{MetaCount: 1, StoreCount: 1, BackupVolume: volume}
+				clusters := []harness.Fixture{harness.StartFixture(t, options), harness.StartFixture(t, options)}
+				clusters[0].First.Run("CREATE TABLE origins (cluster_index int)")
+				clusters[0].First.Run(formatCall("start_continuous_backup"))
+				for _, f := range clusters {
+					for _, name := range []string{"gateway-1", "gateway-2", "store-1", "meta-1"} {
+						f.Crash(name)
+					}
+				}
+				for _, name := range []string{"meta-1", "store-1", "gateway-1"} {
+					clusters[1].ReplaceDisk(name, clusters[0].CopyDisk(name))
+				}
+				for _, f := range clusters {
+					for _, name := range []string{"meta-1", "store-1", "gateway-1"} {
+						f.Restart(name)
+					}
+					time.Sleep(copyDelay)
+				}
+				var clients []harness.Client
+				for i, f := range clusters {
+					clients = append(clients, harness.Client{Conn: f.Connect("gateway-1"), T: t})
+					clients[i].Run(fmt.Sprintf("INSERT INTO origins VALUES (%d)", i))
+				}
+				time.Sleep(2 * timeouts.BackupLagLimit)
+				for i, c := range clients {
+					if c.Run("SELECT state FROM tessel.continuous_backup") == "failed" {
+						continue
+					}
+					other := clients[1-i]
+					other.RequireResult("SELECT state, error LIKE '%copy%' FROM tessel.continuous_backup", "failed|t")
+					other.RequireError(formatCall("start_continuous_backup"), sqlerror.ObjectInUse)
+					c.Run(formatCall("restore_backup", "into_schema => 'restored'"))
+					c.RequireResult("SELECT cluster_index FROM restored.origins", strconv.Itoa(i))
+				}
+			})
+		})
+	}
 }

@@ -107,10 +107,11 @@ func defineIntervalOption(name, defaultText string, getField func(*catalog.Backu
 		if text = cmp.Or(text, defaultText); text == "" {
 			return nil
 		}
-		interval, err := types.ParseText(types.IntervalType, text, time.UTC)
-		if err == nil {
-			*getField(&job.Options), err = convertInterval(name, interval.Interval(), timeouts.BackupLagLimit)
+		interval, err := types.ParseIntervalWithUnits(text)
+		if err != nil {
+			return sqlerror.New(sqlerror.InvalidParameterValue, "%s must be an interval with a unit, such as '7 days', not %q", name, text)
 		}
+		*getField(&job.Options), err = convertInterval(name, interval, timeouts.BackupLagLimit)
 		return err
 	}}
 }
