@@ -21,3 +21,13 @@ Other mechanisms keep the result right. Without the rule in `split`, a batch wri
 So the rule saves rollbacks and stalls of 1 s. `TestConcurrentBatchesKeepTheOrderOfEachRow` compares only the rows, and could notice the mutation only if those stalls added up to its timeout.
 
 The mutation now runs `TestBatchDefersTheRowsThatEarlierBatchesChange`, which calls `split` and has no timing. The two rules that keep the order without it have mutations of their own: "a subscription skips the change of a missing row" and "a batch of a subscription keeps its locks while an earlier one is blocked".
+
+## A query does not check its row locks
+
+The mutation no longer compiled, because it removed the only use of a variable. It now keeps that use, and `TestPointWriteNeverMergesOwnWritesWithConflictingCommit` catches it. A type check of all 193 mutations found no other that does not compile, and none whose pattern selects no test.
+
+## A rerun that has sent rows is repeated
+
+The test reached only a case that a second condition covers. Its rerun met a write conflict at `REPEATABLE READ`, after which `NeedsRerun` refuses another attempt once any result is sent. After a table change `NeedsRerun` always allows one, so there only `CanCompareSentResults` refuses it.
+
+The first guess, the same test at `READ COMMITTED`, never began a rerun. Of 16 combinations of the isolation level and the causes of both failures, 4 differed under the mutation, each with a table change as the second cause: they committed version 3 of a row, after a rerun whose sent result had version 2. `TestTableChangeDoesNotRepeatARerunThatHasSentRows` has that case, and catches the mutation.
