@@ -137,7 +137,7 @@ func (t *Transaction) commitWriteOnly(ctx context.Context, mutations []mvcc.Muta
 func (t *Transaction) commitInBatch(ctx context.Context, mutations []mvcc.Mutation, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
 	commitTS, resolution, err := t.client.batches.Commit(ctx, batch.Request{
 		Start: t.getStart(), Priority: t.priority, EarlierOutcomes: t.earlierOutcomes, ProcessID: t.ProcessID,
-		Mutations: mutations, SizeBytes: t.buffer.sizeBytes, BeforeCommit: beforeCommit, IsUrgent: t.hasWaitedForLock,
+		Mutations: mutations, SizeBytes: t.buffer.sizeBytes, BeforeCommit: t.newAttemptCheck(beforeCommit), IsUrgent: t.hasWaitedForLock,
 	})
 	if err != nil {
 		t.recordFailedAttempt(resolution)

@@ -91,6 +91,7 @@ func (c *loneCommit) run(ctx context.Context, beforeCommit BeforeCommit) (protoc
 	}
 	stopHeartbeats := c.StartHeartbeats(ctx)
 	defer stopHeartbeats()
+	beforeCommit = c.transaction.newAttemptCheck(beforeCommit)
 	outcome, abandonment := mvcc.NewOutcome(0, ""), c.transaction.CommitFault.Abandonment
 	oracleCommitTS, err := c.prepare(ctx, beforeCommit)
 	failure, isFailure := errors.AsType[*commit.KeyFailure](err)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
@@ -33,8 +34,7 @@ func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (_ 
 	if err := t.CheckOldRowLocks(ctx); err != nil {
 		return 0, err
 	}
-	beforeCommit, err = t.addSharedLocks(beforeCommit)
-	if err != nil || t.buffer.sizeBytes == 0 && t.staged == nil {
+	if err := t.addSharedLocks(); err != nil || t.buffer.sizeBytes == 0 && t.staged == nil {
 		return 0, err
 	}
 	mutations := t.buffer.mutations.listAll()
@@ -80,23 +80,39 @@ func (t *Transaction) passesRowLock(key keys.Key) bool {
 
 // addSharedLocks has the commit verify the shared locks. Each becomes an empty increment, whose version fails the holder of
 // a lost exclusive lock, and whose lock refuses later writers. The leaders are then asked for the earlier ones.
-func (t *Transaction) addSharedLocks(beforeCommit BeforeCommit) (BeforeCommit, error) {
+func (t *Transaction) addSharedLocks() error {
 	sharedKeys := t.listSharedKeys()
-	if len(sharedKeys) == 0 {
-		return beforeCommit, nil
-	}
 	for _, key := range sharedKeys {
 		if err := t.Increment(key, rowcodec.EncodeDeltas(nil, nil)); err != nil {
-			return nil, err
-		}
-	}
-	verify := t.newVerifier(sharedKeys)
-	return func(ctx context.Context, oracleCommitTS protocol.Timestamp) error {
-		if err := verify(ctx, oracleCommitTS); err != nil || beforeCommit == nil {
 			return err
 		}
+	}
+	if len(sharedKeys) > 0 {
+		t.verifySharedLocks = t.newVerifier(sharedKeys)
+	}
+	return nil
+}
+
+// newAttemptCheck returns the check of one attempt: verifySharedLocks, and then beforeCommit, which may be nil. The attempt's locks refuse
+// all writers of the shared keys until its outcome, so their verification does not expire, and a repetition of the check skips it.
+func (t *Transaction) newAttemptCheck(beforeCommit BeforeCommit) BeforeCommit {
+	verify := t.verifySharedLocks
+	if verify == nil {
+		return beforeCommit
+	}
+	var isVerified atomic.Bool
+	return func(ctx context.Context, oracleCommitTS protocol.Timestamp) error {
+		if !isVerified.Load() {
+			if err := verify(ctx, oracleCommitTS); err != nil {
+				return err
+			}
+			isVerified.Store(true)
+		}
+		if beforeCommit == nil {
+			return nil
+		}
 		return beforeCommit(ctx, oracleCommitTS)
-	}, nil
+	}
 }
 
 // prepareRetry waits for the row lock that has refused a prewrite. The locks that the commit itself

@@ -9,6 +9,9 @@ import (
 	"tessel/internal/txn/command"
 )
 
+// maxExpiredCheckCount bounds the commit commands of a decision that are refused for their limit. Each takes over timeouts.CommitCheckValidity.
+const maxExpiredCheckCount = 10
+
 // decisionSender sends the commands of one decision.
 type decisionSender struct {
 	Decision
@@ -22,7 +25,7 @@ type decisionSender struct {
 // send returns an outcome that has the decision or is not pending. It fails with ErrNotSent only if it has sent no command.
 func (s *decisionSender) send(ctx context.Context) (mvcc.Outcome, keys.Span, error) {
 	c := s.committer
-	for send := c.SendCommit; ; send = nil {
+	for send, commandCount := c.SendCommit, 1; ; send, commandCount = nil, commandCount+1 {
 		if send == nil {
 			send = c.Coordinator.Commands.SendToPrimary
 		}
@@ -45,7 +48,9 @@ func (s *decisionSender) send(ctx context.Context) (mvcc.Outcome, keys.Span, err
 			return recorded, resolvedSpan, err
 		}
 		// A read has passed the limit.
-		if s.refusal == nil {
+		if s.refusal == nil && commandCount == maxExpiredCheckCount {
+			s.refusal = &KeyFailure{Status: mvcc.StatusRolledBack}
+		} else if s.refusal == nil {
 			s.OracleCommitTS, s.refusal = c.Coordinator.Meta.GetTimestamp(ctx)
 		}
 		if s.refusal == nil && s.Check != nil {
