@@ -84,8 +84,8 @@ func (p *Privileges) canCreate(relation *Relation) bool {
 	return p.IsSuperuser || namespace != nil && p.HasRole(relation.Owner) && p.Get(namespace.ID).Contains(privilege.Create)
 }
 
-// listNames returns the names that r takes in its schema.
-func (r *Relation) listNames() []string {
+// ListNames returns the names that r takes in its schema.
+func (r *Relation) ListNames() []string {
 	names := []string{r.Name}
 	if r.Table == nil {
 		return names

@@ -108,7 +108,7 @@ func checkNamesUnused(ctx context.Context, image *Image, snapshot *Snapshot) err
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		names := relation.listNames()
+		names := relation.ListNames()
 		if index := slices.IndexFunc(names, func(name string) bool { return snapshot.HasName(relation.Schema, name) }); index >= 0 && relation.Publication != nil {
 			return sqlerror.New(sqlerror.DuplicateObject, "publication %q of the backup already exists", relation.Name).WithHint(hint)
 		} else if index >= 0 && relation.ID != publicSchemaID {

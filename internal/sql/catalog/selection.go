@@ -108,7 +108,7 @@ func matchNames(image *Image, live *Snapshot) *partialImage {
 func checkNamesDistinct(image *Image) error {
 	isUsed := map[qualifiedName]bool{}
 	for _, relation := range image.Relations {
-		for _, name := range slices.Compact(slices.Sorted(slices.Values(relation.listNames()))) {
+		for _, name := range slices.Compact(slices.Sorted(slices.Values(relation.ListNames()))) {
 			if isUsed[qualifiedName{relation.Schema, name}] && name != "" {
 				return sqlerror.New(sqlerror.DuplicateTable, "two relations of the backup would be named %q", schema.FormatName(relation.Schema, name)).
 					WithHint("Restore the tables of each schema into a separate one.")

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
@@ -32,6 +33,8 @@ type nameResolver struct {
 	edits    parser.Edits
 	// qualifiesPublic makes normalizeText name that schema too.
 	qualifiesPublic bool
+	// newNames makes it replace those names in regclass literals.
+	newNames map[QualifiedName]string
 	// namedRelations has the regclass literals of stored SQL, and namedTypes the user types that casts name.
 	namedRelations, namedTypes []QualifiedName
 	// groupedTables has those outside views whose primary key makes other columns a part of GROUP BY.
@@ -88,8 +91,9 @@ func (nr *nameResolver) resolveRelationLiteral(literal *expr.Expr) *expr.Expr {
 		}
 	}
 	nr.namedRelations = append(nr.namedRelations, QualifiedName{found.Schema, found.Name})
-	text := expr.QuoteIdentifier(found.Schema) + "." + expr.QuoteIdentifier(found.Name)
-	if node := nr.literals[literal]; node.GetSval() != nil && nr.needsQualifier(written.Schema, found) {
+	newName := nr.newNames[QualifiedName{found.Schema, found.Name}]
+	text := expr.QuoteIdentifier(found.Schema) + "." + expr.QuoteIdentifier(cmp.Or(newName, found.Name))
+	if node := nr.literals[literal]; node.GetSval() != nil && (newName != "" || nr.needsQualifier(written.Schema, found)) {
 		nr.edits.Literals[node] = text
 	}
 	return expr.NewConstant(types.NewString(text), literal.Type)

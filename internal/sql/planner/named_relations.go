@@ -1,6 +1,8 @@
 package planner
 
 import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"tessel/internal/schema"
 	"tessel/internal/sql/parser"
 )
@@ -28,6 +30,24 @@ func listNamedRelations(catalog Catalog, bind func(*binder)) ([]QualifiedName, e
 		b.names.isStored = true
 		bind(b)
 		return b.names.namedRelations
+	})
+}
+
+// RenameInView returns the stored query of a view with newNames in its regclass literals.
+func RenameInView(catalog Catalog, query string, newNames map[QualifiedName]string) (string, error) {
+	return runBinder(catalog, "", nil, func(b *binder) string {
+		b.names.isStored, b.names.newNames = true, newNames
+		return b.names.normalizeText(nil, parser.ParseQuery, query, func(node *pg.Node) { b.bindStatement(node) })
+	})
+}
+
+// RenameInTable is RenameInView for a copy of a stored table.
+func RenameInTable(catalog Catalog, table *schema.Table, newNames map[QualifiedName]string) (*schema.Table, error) {
+	return runBinder(catalog, "", nil, func(b *binder) *schema.Table {
+		renamed := table.Clone()
+		b.names.newNames = newNames
+		b.normalizeTable(nil, renamed, table)
+		return renamed
 	})
 }
 

@@ -47,7 +47,7 @@ func (e *Executor) editOneTable(ctx context.Context, relation *catalog.Relation,
 	if err := e.checkDependentViews(relation, cascade); err != nil {
 		return err
 	}
-	return e.checkSequenceDependents(ctx, ownedSequences, cascade)
+	return e.checkNamedDependents(ctx, append(ownedSequences, relation), cascade)
 }
 
 func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt) error {
@@ -336,6 +336,14 @@ func (b *tableBuilder) dropConstraint(name string, ifExists bool) error {
 }
 
 func (e *Executor) rename(ctx context.Context, statement *pg.RenameStmt) error {
+	previous := e.Editor.Snapshot()
+	if err := e.renameObject(ctx, statement); err != nil {
+		return err
+	}
+	return e.followRenames(ctx, previous)
+}
+
+func (e *Executor) renameObject(ctx context.Context, statement *pg.RenameStmt) error {
 	switch statement.RenameType {
 	case pg.ObjectType_OBJECT_TABLE:
 		return e.changeTable(ctx, statement.Relation, statement.MissingOk, false, func(builder *tableBuilder) error {

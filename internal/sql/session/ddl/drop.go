@@ -30,7 +30,7 @@ func (e *Executor) dropObjects(ctx context.Context, statement *pg.DropStmt) erro
 	for _, object := range statement.Objects {
 		name := convertNames(object.GetList().GetItems())
 		if kindName == "index" {
-			if err := e.dropIndex(ctx, name, statement.MissingOk); err != nil {
+			if err := e.dropIndex(ctx, name, statement.MissingOk, statement.Behavior == pg.DropBehavior_DROP_CASCADE); err != nil {
 				return err
 			}
 			continue
@@ -69,7 +69,7 @@ func (e *Executor) DropRelations(ctx context.Context, relations []*catalog.Relat
 	if err := e.checkDroppedTypes(dropped); err != nil {
 		return err
 	}
-	return e.checkSequenceDependents(ctx, dropped, cascade)
+	return e.checkNamedDependents(ctx, dropped, cascade)
 }
 
 // truncateTables moves each table to a new key prefix. Older snapshots keep reading the old one.

@@ -46,6 +46,8 @@ type Executor struct {
 	Validations []Validation
 	// newParentIDs has the tables that need a new version because of a foreign key of another table.
 	newParentIDs []keys.TableID
+	// ignoresLiterals lets a table be dropped that a regclass literal names. Any role can store one, which must not stop an expiry.
+	ignoresLiterals bool
 	// isOnly is set if the statement names its table with ONLY.
 	isOnly bool
 	// action is the running one of an ALTER TABLE, or else the zero value.

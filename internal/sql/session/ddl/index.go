@@ -284,7 +284,7 @@ func (e *Executor) lookupIndexOwner(name *pg.RangeVar, isOptional bool) (*catalo
 	return e.checkOwned(owner, nil, false)
 }
 
-func (e *Executor) dropIndex(ctx context.Context, name *pg.RangeVar, ifExists bool) error {
+func (e *Executor) dropIndex(ctx context.Context, name *pg.RangeVar, ifExists, cascade bool) error {
 	owner, err := e.lookupIndexOwner(name, ifExists)
 	if owner == nil {
 		return err
@@ -295,7 +295,7 @@ func (e *Executor) dropIndex(ctx context.Context, name *pg.RangeVar, ifExists bo
 		return sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop index %s because a constraint on table %s requires it", name.Relname, owner.Name).
 			WithHint("Drop the constraint instead.")
 	}
-	return e.editTable(ctx, owner, false, func(builder *tableBuilder) error {
+	return e.editTable(ctx, owner, cascade, func(builder *tableBuilder) error {
 		builder.removeIndex(name.Relname)
 		return nil
 	})

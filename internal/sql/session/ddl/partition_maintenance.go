@@ -145,6 +145,7 @@ func (m *PartitionMaintainer) runChange(ctx context.Context, change policyChange
 		case !m.canRun(change, m.listDueChanges(editor.Snapshot(), editor.GetTime())):
 			return nil
 		case change.expiredID != 0:
+			executor.ignoresLiterals = true
 			return executor.DropRelations(ctx, []*catalog.Relation{editor.Snapshot().LookupID(change.expiredID)}, false)
 		default:
 			editor.LimitPolicyGrowth()
