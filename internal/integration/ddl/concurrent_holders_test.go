@@ -85,6 +85,25 @@ func TestChangeWaitsForTheHolderThatItWouldFail(t *testing.T) {
 	})
 }
 
+func TestHolderBlocksNoUseOfAnEqualNameInAnotherSchema(t *testing.T) {
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		const objects = "CREATE TYPE state AS ENUM ('open'); CREATE TABLE orders (id serial PRIMARY KEY)"
+		const migration = `DROP TABLE orders; CREATE TABLE orders (id serial PRIMARY KEY, state state DEFAULT 'open'::state);
+			ALTER TYPE state ADD VALUE '%s'; SAVEPOINT a; ROLLBACK TO a`
+		f.First.Run(objects + "; CREATE SCHEMA tenant_1; SET search_path = tenant_1; " + objects)
+		f.Second.Run("CREATE SCHEMA tenant_10; SET search_path = tenant_10; " + objects)
+		for i, schemas := range [][2]string{{"tenant_1", "tenant_10"}, {"tenant_10", "tenant_1"}, {"public", "tenant_1"}, {"tenant_1", "public"}} {
+			sql := fmt.Sprintf(migration, fmt.Sprint("label_", i))
+			f.First.Run("SET search_path = " + schemas[0] + "; BEGIN; " + sql)
+			require.Equal(t, "COMMIT", f.Second.Send("SET search_path = "+schemas[1]+"; BEGIN; "+sql+"; COMMIT").GetResult(), schemas)
+			f.First.RequireResult("COMMIT", "COMMIT")
+		}
+		f.First.Run("BEGIN; LOCK public.accounts; CREATE VIEW next_id AS SELECT nextval('orders_id_seq')")
+		require.Equal(t, "waits", f.Second.Send("DROP SEQUENCE tenant_1.orders_id_seq CASCADE").GetResult())
+		f.First.Run("ROLLBACK")
+	})
+}
+
 func TestHoldersThatNeedEachOthersTablesDeadlock(t *testing.T) {
 	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
 		f.First.Run(itemsSchema)

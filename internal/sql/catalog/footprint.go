@@ -202,27 +202,10 @@ func (b *footprintBuilder) addMentions(previous, next *Relation) {
 		b.mentionable = slices.DeleteFunc(slices.Collect(maps.Values(b.committed.byID)), func(other *Relation) bool { return other.Sequence == nil && other.UserType == nil })
 	}
 	for _, other := range b.mentionable {
-		if mayMention(newText, other.Name) {
+		if mayMention(newText, other.Schema, other.Name) {
 			b.addDependencies(other.ID)
 		}
 	}
-}
-
-// mayMention reports whether text, which has results of listTexts, may contain name. Quoting changes a name that has quotes.
-func mayMention(text, name string) bool {
-	return strings.ContainsAny(name, `'"`) || strings.Contains(text, strings.ToLower(name))
-}
-
-// ListMentioning returns the tables, views and types whose SQL may contain one of names, sorted by ID.
-func (s *Snapshot) ListMentioning(names []string) []*Relation {
-	if len(names) == 0 {
-		return nil
-	}
-	return slices.DeleteFunc(s.ListObjects(), func(relation *Relation) bool {
-		text := strings.Join(relation.listTexts(), "\x00")
-		hasEscapes := strings.Contains(text, `\`) || strings.Contains(text, "u&'")
-		return text == "" || !hasEscapes && !slices.ContainsFunc(names, func(name string) bool { return mayMention(text, name) })
-	})
 }
 
 // listTexts returns the SQL texts of r and the names of its enums and domains, in lower case.
