@@ -144,7 +144,6 @@ func TestStagedReferencesWaitForNoOtherReference(t *testing.T) {
 	})
 }
 
-// The commit repeats its check of FOR SHARE locks until one takes less than timeouts.CommitCheckValidity.
 func TestReferencesAfterStagedChangesOfTheParentLockNoRow(t *testing.T) {
 	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
 		for _, sql := range []string{
@@ -160,6 +159,19 @@ func TestReferencesAfterStagedChangesOfTheParentLockNoRow(t *testing.T) {
 			f.Second.Run("SET lock_timeout = '1s'; UPDATE payments SET reference = 'changed' WHERE id = 1")
 			f.Second.RequireError("DELETE FROM payments WHERE id = 1", sqlerror.LockNotAvailable)
 			f.First.RequireResult("COMMIT; SELECT count(*) FROM entries e FULL JOIN payments p ON p.id = e.payment_id WHERE e.id IS NULL OR p.id IS NULL", "0")
+		}
+	})
+}
+
+func TestStagedChangeRemovesAKeyThatADroppedForeignKeyHasReferredTo(t *testing.T) {
+	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+		f.First.Run("SET tessel.staging_threshold = 1; SET statement_timeout = '5s'")
+		for _, change := range []string{"DELETE FROM parent", "UPDATE parent SET code = -code"} {
+			f.First.Run(`CREATE TABLE parent (id int PRIMARY KEY, code int UNIQUE); CREATE TABLE child (code int CONSTRAINT reference REFERENCES parent (code));
+				INSERT INTO parent SELECT i, i FROM generate_series(1, 2500) i`)
+			f.First.Run("BEGIN; LOCK child; INSERT INTO child VALUES (5); ALTER TABLE child DROP CONSTRAINT reference; SAVEPOINT a; ROLLBACK TO a; " + change)
+			f.First.RequireResult("COMMIT; SELECT count(*) FROM parent WHERE code = 5", "0")
+			f.First.Run("DROP TABLE child, parent")
 		}
 	})
 }

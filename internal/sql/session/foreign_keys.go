@@ -37,6 +37,7 @@ func (x *execution) listRelatedTables(target *catalog.Relation, write *planner.W
 
 // trackChanges makes writer record its rows for enforceForeignKeys. A replica and a rewrite repeat rows that have been checked.
 func (x *execution) trackChanges(writer *dml.Writer) error {
+	writer.References = x.session.transaction.foreignKeys.references // The commit verifies them even if their key has been dropped.
 	foreignKeys := x.snapshot.ListForeignKeys(writer.Table.ID)
 	if len(foreignKeys) == 0 || x.session.isReplica || x.isRewrite {
 		return nil
@@ -50,7 +51,6 @@ func (x *execution) trackChanges(writer *dml.Writer) error {
 		Table: writer.Table, Partitioned: x.snapshot.GetPartitioned(writer.Table), Keys: foreignKeys, Storage: &x.session.foreignKeyValues,
 	}
 	x.changes, writer.RecordChange = append(x.changes, changes), changes.Record
-	writer.References = x.session.transaction.foreignKeys.references
 	return nil
 }
 
