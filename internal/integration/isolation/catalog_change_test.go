@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/integration/harness"
+	"tessel/internal/knownbug"
 	"tessel/internal/timeutil"
 )
 
@@ -84,5 +85,44 @@ func TestWriteOnlyStatementBesideOtherCommitsSeesTheLatestCatalog(t *testing.T) 
 			require.Error(t, err, "the statement has written the table that the view hides")
 			f.Second.Run("DROP VIEW preferred.notes")
 		}
+	})
+}
+
+// measureChangeDelay returns by how many round trips temporary tables of another gateway delay the slowest increment of a client.
+func measureChangeDelay(t *testing.T, f harness.Fixture) (roundTripCount float64) {
+	const linkDelay, changeCount = 5 * time.Millisecond, 5
+	time.Sleep(10 * time.Second) // The leaders are then balanced.
+	delayLinks(f, "gateway", "", linkDelay)
+	measureMaxLatency := func(change func(index int)) (maxLatency time.Duration) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var client sync.WaitGroup
+		client.Go(func() {
+			for ctx.Err() == nil {
+				startTime := time.Now()
+				_, err := f.First.Exec(t.Context(), "UPDATE accounts SET balance = balance + 1 WHERE id = $1", 1)
+				assert.NoError(t, err)
+				maxLatency = max(maxLatency, time.Since(startTime))
+			}
+		})
+		for index := range changeCount {
+			change(index)
+			time.Sleep(200 * time.Millisecond)
+		}
+		cancel()
+		client.Wait()
+		return maxLatency
+	}
+	measureMaxLatency(func(int) {}) // This plans the statement.
+	baseline := measureMaxLatency(func(int) {})
+	delayed := measureMaxLatency(func(index int) { f.Second.Run(fmt.Sprintf("CREATE TEMP TABLE scratch_%d (id int)", index)) })
+	return float64(delayed-baseline) / float64(linkDelay)
+}
+
+func TestTemporaryTableDelaysNoOtherCommit(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K1264", "round trips of delay") {
+		return
+	}
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		require.Less(t, measureChangeDelay(t, f), 2.0, "round trips of delay")
 	})
 }

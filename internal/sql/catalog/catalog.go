@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -178,25 +179,32 @@ func (c *Catalog) getNewestSnapshot() *Snapshot {
 }
 
 func (c *Catalog) loadSnapshot(ctx context.Context, reader *txn.Transaction, version protocol.Timestamp) (*Snapshot, error) {
-	rows, err := reader.Scan(ctx, keys.TableSpan(relationsTableID))
+	rows, err := reader.Scan(ctx, keys.PointSpan(getIncompleteCopiesKey()), keys.TableSpan(relationsTableID), keys.TableSpan(rolesTableID))
 	if err != nil {
 		return nil, err
 	}
 	c.Counters.discardRowIDs() // A restored table may use the hidden keys of this gateway's block.
 	snapshot, previous := newSnapshot(version), c.getNewestSnapshot()
+	var storedRoles [][]byte
 	for _, row := range rows {
-		relation := previous.byID[getSystemKeyID(row.Key)]
-		if relation == nil || relation.encoded != string(row.Value) {
-			if relation, err = decodeRelation(row.Value); err != nil {
+		switch keys.DecodeTableID(row.Key) {
+		case relationsTableID:
+			relation := previous.byID[getSystemKeyID(row.Key)]
+			if relation == nil || relation.encoded != string(row.Value) {
+				if relation, err = decodeRelation(row.Value); err != nil {
+					return nil, err
+				}
+			}
+			snapshot.add(relation)
+		case rolesTableID:
+			storedRoles = append(storedRoles, bytes.Clone(row.Value)) // The value would keep the whole response in memory.
+		default:
+			if err := decodeValue(row.Value, &snapshot.incompleteCopies); err != nil {
 				return nil, err
 			}
 		}
-		snapshot.add(relation)
 	}
-	if err := readValue(ctx, reader, getIncompleteCopiesKey(), &snapshot.incompleteCopies); err != nil {
-		return nil, err
-	}
-	return snapshot, snapshot.loadRoles(ctx, reader)
+	return snapshot, snapshot.addStoredRoles(storedRoles)
 }
 
 // CheckUnchanged fails with ErrTableChanged if a change has committed after snapshot and by commitTS.

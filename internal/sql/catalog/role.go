@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,7 +12,6 @@ import (
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/privilege"
-	"tessel/internal/txn"
 )
 
 // RoleID identifies a role. It comes from Editor.AllocateID, so it is never reused.
@@ -113,18 +111,6 @@ func (s *Snapshot) ListInheritedRoles(id RoleID) map[RoleID]*Role {
 		}
 	}
 	return inherited
-}
-
-func (s *Snapshot) loadRoles(ctx context.Context, reader *txn.Transaction) error {
-	rows, err := reader.Scan(ctx, keys.TableSpan(rolesTableID))
-	if err != nil {
-		return err
-	}
-	values := make([][]byte, len(rows))
-	for i, row := range rows {
-		values[i] = row.Value
-	}
-	return s.addStoredRoles(values)
 }
 
 // addStoredRoles takes all values of rolesTableID.
