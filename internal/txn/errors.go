@@ -57,6 +57,9 @@ func (e *ConflictError) Error() string {
 // HasFailedGuard reports whether the guard of an increment is false on a committed version of Key.
 func (e *ConflictError) HasFailedGuard() bool { return e.status == mvcc.StatusGuardFailed }
 
+// IsRowLocked reports whether another transaction's row lock or staged change of Key has refused the commit.
+func (e *ConflictError) IsRowLocked() bool { return e.status == mvcc.StatusRowLocked && e.Key != nil }
+
 // DeadlockError ends one wait in a cycle of waits.
 type DeadlockError struct {
 	// Cycle has process IDs, and starts with that of the ended wait. Each waits for the next, and the last for the first.

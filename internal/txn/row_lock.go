@@ -117,9 +117,13 @@ func (t *Transaction) LockRows(ctx context.Context, rowKeys []keys.Key, options 
 	rows := make([]LockedRow, len(rowKeys))
 	for i, key := range rowKeys {
 		rows[i] = byKey[string(key)].LockedRow
+		t.hasLockedChangedRow = t.hasLockedChangedRow || rows[i].IsChanged && options.SnapshotTS != 0
 	}
 	return rows, nil
 }
+
+// HasLockedChangedRow reports whether LockRows has returned a row with IsChanged. A wait for a holder that rolls back changes none.
+func (t *Transaction) HasLockedChangedRow() bool { return t.hasLockedChangedRow }
 
 // LockMark is a position in the sequence of a transaction's row locks.
 type LockMark int

@@ -82,6 +82,9 @@ func (t *Transaction) beginStagedCommit(ctx context.Context, startTS protocol.Ti
 // ListStagingIDs returns the stagings whose rows the transaction's reads must ask for. The caller must not modify them.
 func (t *Transaction) ListStagingIDs() []uint64 { return t.stagingIDs }
 
+// HasStagedRows reports whether the stores may have pending rows of a staging. t may be nil.
+func (t *Transaction) HasStagedRows() bool { return t != nil && t.staged != nil }
+
 // rollBackStagings keeps the first keptCount of stagingIDs. It waits until the stores have dropped the others, so that
 // the statement can be repeated at once and other writers may have their keys. The lock resolvers finish what it leaves.
 func (t *Transaction) rollBackStagings(keptCount int) {

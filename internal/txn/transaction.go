@@ -64,6 +64,8 @@ type Transaction struct {
 	// locks is nil until the first row lock. lockTS is 0 until a lock has needed a timestamp after the snapshot's.
 	locks  *rowLockSet
 	lockTS protocol.Timestamp
+	// hasLockedChangedRow is set once LockRows has returned a row that has changed since its LockOptions.SnapshotTS.
+	hasLockedChangedRow bool
 	// verifySharedLocks is nil unless Commit has found shared locks.
 	verifySharedLocks BeforeCommit
 }

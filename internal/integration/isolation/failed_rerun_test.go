@@ -2,6 +2,7 @@ package isolation_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -140,5 +141,20 @@ func TestFailedPipelineReportsNoUnverifiedTag(t *testing.T) {
 		f.First.Run("SET statement_timeout = '500ms'")
 		f.Network.Partition([]string{"gateway-1"}, f.ListNames("store"))
 		requireFailure("UPDATE accounts SET balance = balance + 1 WHERE id = 2")
+	})
+}
+
+func TestTimeoutAtTheStartOfARerunReportsNoUnverifiedTag(t *testing.T) {
+	const debit = "BEGIN; UPDATE accounts SET balance = balance - 500 WHERE id = 1 AND balance >= 500; COMMIT"
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		delayLinks(f, "gateway-1", "meta", 4*time.Millisecond)
+		var responses []string
+		for timeout := 1; !slices.Contains(responses, "COMMIT"); timeout++ {
+			f.First.Run(fmt.Sprint("ROLLBACK; SET statement_timeout = ", timeout))
+			responses = f.First.ListResponses(harness.NewQuery(debit))
+			if !slices.Contains(responses, "error 40003") {
+				require.NotContains(t, responses, "UPDATE 1", "statement_timeout = %d", timeout)
+			}
+		}
 	})
 }

@@ -190,7 +190,9 @@ func (x *execution) runStatement() (_ CommandTag, err error) {
 	defer x.closeSource()
 	x.session.foreignKeyValues.Memory.Limit, x.session.foreignKeyValues.StagingThreshold = x.settings.QueryMemoryLimit, x.settings.StagingThreshold
 	defer x.session.releaseForeignKeyMemory()
-	defer func() { err = x.session.attributeToLostLock(x.ctx, x.findEarlierViolation(err)) }()
+	defer func() {
+		err = x.session.attributeToConflicts(x.session.attributeToLostLock(x.ctx, x.findEarlierViolation(err)))
+	}()
 	if err := x.checkCatalogUndisputed(); err != nil {
 		return CommandTag{}, err
 	}

@@ -254,7 +254,7 @@ func (s *Session) canStageChanges() bool {
 			return false
 		}
 	}
-	return true
+	return !s.transaction.buffer.KeepsChanges()
 }
 
 // call is a statement with the inputs of its execution.

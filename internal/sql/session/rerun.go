@@ -14,6 +14,7 @@ import (
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/sqltxn"
 	"tessel/internal/syncutil"
+	"tessel/internal/timeutil"
 	"tessel/internal/txn"
 )
 
@@ -21,6 +22,8 @@ import (
 const maxAttemptCount = 100
 
 var errResultChanged = clustererror.NewSerializationFailure("A concurrent transaction has changed the result of an earlier statement.")
+
+var errConflictsRepeat = clustererror.NewSerializationFailure("Concurrent transactions keep changing rows of a statement whose row locks do not fit in memory.")
 
 // initialState is where a rerun starts: the state when the transaction took its first snapshot. The statements before
 // that cannot depend on data. Both parts are copied whole, so a rerun restores every field that is added to them.
@@ -114,6 +117,10 @@ func (s *Session) needsRerun(ctx context.Context, err error, isWhole bool) bool 
 	if deadlock, isDeadlock := errors.AsType[*txn.DeadlockError](err); isDeadlock && deadlock.HasSessionLock && !s.canReleaseSessionLocks() {
 		return false
 	}
+	// Only a staged change refuses the holder of a table lock. Its writer waits for that lock, which a rerun would keep.
+	if conflict, isConflict := errors.AsType[*txn.ConflictError](err); isConflict && conflict.IsRowLocked() && s.tableLocks.IsHolder() {
+		return false
+	}
 	return t.log.NeedsRerun(t.classifyFailure(ctx, err), isWhole, promisesSnapshot(s.settings.Isolation))
 }
 
@@ -204,7 +211,7 @@ func (s *Session) commitWithReruns(ctx context.Context) (hasStatementFailed bool
 		}
 		err = s.attributeToLostLock(ctx, s.commitWrites(ctx))
 	}
-	err = s.describeDuplicateKey(ctx, err)
+	err = s.attributeToConflicts(s.describeDuplicateKey(ctx, err))
 	s.recordFailedAttempt(err)
 	return false, err
 }
@@ -233,7 +240,8 @@ func (s *Session) rerun(ctx context.Context, plan rerunPlan, isWhole bool) (hasS
 				continue
 			}
 		}
-		if t.advisoryCallCount = advisoryCallCount; outdated == nil {
+		// A failed beginAttempt has emptied the log, whose unverified results the caller must withdraw.
+		if t.log, t.advisoryCallCount = log, advisoryCallCount; outdated == nil {
 			return false, err
 		}
 		if failed == nil {
@@ -286,7 +294,9 @@ func (s *Session) beginAttempt(ctx context.Context, plan rerunPlan) error {
 		s.tableLocks.CountFailure()
 	}
 	var err error
-	if plan.build != nil {
+	if plan.delay > 0 && !timeutil.Sleep(ctx, plan.delay) {
+		err = ctx.Err()
+	} else if plan.build != nil {
 		err = s.waitForBuild(ctx, plan.build.IndexID, plan.locks != txn.DetachedLocks{}, plan.build)
 	}
 	if err == nil {

@@ -4,16 +4,22 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"tessel/internal/clustererror"
 	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/dml"
+	"tessel/internal/timeutil"
 	"tessel/internal/txn"
 )
 
 // maxRefusedKeyCount is the number of refusals, of one key or several, after which the next one ends the deferral. A commit reports one key, so each costs an attempt.
 const maxRefusedKeyCount = 2
+
+// stagedVictimBackoff delays the rerun of a deadlock's victim that has staged rows. Their waiter is in no
+// row's queue, so a rerun on a gateway that is nearer to the stores would otherwise stage them again first.
+var stagedVictimBackoff = timeutil.Backoff{Min: 16 * time.Millisecond, Max: 2 * time.Second}
 
 // rerunPlan is what a failed attempt passes to the next.
 type rerunPlan struct {
@@ -22,6 +28,7 @@ type rerunPlan struct {
 	locks                txn.DetachedLocks
 	followsTableChange   bool
 	releasesSessionLocks bool
+	delay                time.Duration
 	// build is nil, or the index for whose build the rerun waits.
 	build *dml.BuildingArbiterError
 	// mayResumeAttempt is set if the failed attempt could still commit without its locks.
@@ -38,6 +45,12 @@ func (s *Session) planRerun(cause error) rerunPlan {
 	plan.releasesSessionLocks = clustererror.HasType[*txn.DeadlockError](cause) && s.canReleaseSessionLocks()
 	protectsSnapshot := conflict != nil && t.buffer.Transaction.IsRepeatableRead
 	plan.deferral.PostponesConflicts = plan.deferral.PostponesConflicts || protectsSnapshot
+	if protectsSnapshot && t.buffer.Transaction.HasStagedChanges() {
+		plan.deferral.StagedConflictCount++
+	} else if clustererror.HasType[*txn.DeadlockError](cause) && t.buffer.Transaction.HasStagedRows() {
+		plan.delay = stagedVictimBackoff.GetDelay(plan.deferral.StagedDeadlockCount)
+		plan.deferral.StagedDeadlockCount++
+	}
 	if plan.locks, plan.mayResumeAttempt = t.buffer.DetachLocks(); t.log.CanRerunUnnoticed() && !protectsSnapshot {
 		plan.locks.Release()
 		plan.locks = txn.DetachedLocks{}

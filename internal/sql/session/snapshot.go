@@ -11,6 +11,7 @@ import (
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/session/sqltxn"
+	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 )
 
@@ -98,6 +99,14 @@ func (x *execution) checkRowLocks(planned *cachedPlan) error {
 func (s *Session) attributeToLostLock(ctx context.Context, err error) error {
 	if transaction := s.transaction.buffer.Transaction; err != nil && transaction != nil && hasErrorClass(err, "23") {
 		return cmp.Or(transaction.CheckAllRowLocks(ctx), err)
+	}
+	return err
+}
+
+// attributeToConflicts returns errConflictsRepeat for a lack of memory that the staging of the transaction's changes would have avoided.
+func (s *Session) attributeToConflicts(err error) error {
+	if err != nil && s.transaction.buffer.KeepsChanges() && hasErrorClass(err, string(sqlerror.OutOfMemory), string(sqlerror.ProgramLimitExceeded)) {
+		return errConflictsRepeat
 	}
 	return err
 }

@@ -70,7 +70,7 @@ func (b *Buffer) failsOnChange() bool { return b.Transaction.IsRepeatableRead &&
 
 // CheckSnapshot returns the conflict that PostponesConflicts has held back, or nil.
 func (b *Buffer) CheckSnapshot() error {
-	if b.PostponesConflicts && b.Transaction.IsSnapshotBehind() {
+	if b.PostponesConflicts && b.Transaction.IsSnapshotBehind() && b.Transaction.HasLockedChangedRow() {
 		return b.Transaction.NewConflictError(nil)
 	}
 	return nil

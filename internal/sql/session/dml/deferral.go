@@ -18,10 +18,21 @@ type Deferral struct {
 	// PostponesConflicts makes a statement at REPEATABLE READ lock all its rows although some have changed, so that
 	// a rerun which keeps these locks gets past it. The caller must discard its result unless CheckSnapshot succeeds.
 	PostponesConflicts bool
+	// StagedConflictCount is the number of attempts at REPEATABLE READ that have staged changes, and then failed with a conflict.
+	StagedConflictCount int
+	// StagedDeadlockCount is the number of attempts that have had staged rows as the victim of a deadlock.
+	StagedDeadlockCount int
 	// RefusedKeys has the keys at which the commit of an earlier attempt has found a duplicate or a false guard. A statement
 	// checks them on its snapshot first, so that it can fail without a lock for which the key's other writers would wait.
 	RefusedKeys []keys.Key
 }
+
+// maxStagedConflictCount allows for one concurrent commit before the first rerun, and one for which that waits.
+const maxStagedConflictCount = 3
+
+// KeepsChanges reports whether updates and deletions stay in the buffer at any size. A staged
+// change has no row lock and ends with its attempt, so it does not protect the next snapshot.
+func (d Deferral) KeepsChanges() bool { return d.StagedConflictCount >= maxStagedConflictCount }
 
 // IsRefused reports whether key is one of RefusedKeys.
 func (d Deferral) IsRefused(key keys.Key) bool {
