@@ -28,9 +28,17 @@ func TestBacklogOfCatalogChangesIsSplitIntoFiles(t *testing.T) {
 		}
 		harness.WriteFile(t, volume, ownerPath, nil)
 		c.Run("CALL tessel.stop_continuous_backup()")
+		pagedPieceCount := 0
 		for _, path := range selectPaths(listFiles(t, volume, harness.BackupPath), "piece-") {
-			require.Less(t, len(harness.ReadFile(t, volume, path)), 1<<20, path)
+			piece, expectedVersion := string(harness.ReadFile(t, volume, path)), 4
+			require.Less(t, len(piece), 1<<20, path)
+			// Release 0.5.1 reads versions up to 4, and would skip the files.
+			if strings.Contains(piece, `"catalog_files"`) {
+				pagedPieceCount, expectedVersion = pagedPieceCount+1, 5
+			}
+			require.Contains(t, piece, fmt.Sprintf(`"format_version":%d`, expectedVersion), path)
 		}
+		require.Equal(t, 1, pagedPieceCount)
 		c.Run(formatCall("restore_backup", "into_schema => 'restored'"))
 		c.RequireResult("INSERT INTO restored.notes DEFAULT VALUES RETURNING body = repeat('5', 900000)", "t")
 		c.RequireResult(fmt.Sprintf(describeStatistics, "restored"), c.Run(fmt.Sprintf(describeStatistics, "public")))
