@@ -25,6 +25,8 @@ Status: partly fixed
 - **What remains:** The third cause. In the profile of one peak, Pebble's writers of sstables held 151 MB, batches 88, locks 45 and Raft entries 52. The wait lasts at most 1 s, and follows only the leader's backlog.
   Such a row passes Pebble three times: in the journal, as a lock and as a version. Only storing it once, in a file as for [imports](../entry-files.md), would change that, and it needs a new format.
 - **By the limit:** 48 such rows from 8 clients took stores of 512 MiB to 545, 591 and 572 MiB, and stores of 960 MiB to 945, 957 and 913 MiB (one run each, shortly before 0.4.0, without a control group). About 43 MiB of that are pages of the executable.
+- **With 0.5.2 and later:** One run each, as the kernel's peak resident size, without a control group. The same 48 rows took stores of 512 MiB to 545, 547 and 577 MiB, and stores of 1,024 MiB to 988, 1,002 and 1,037 MiB.
+  With `GOMAXPROCS=3`, and so one compaction at a time, the stores of 512 MiB had 506 to 539 MiB, and the load took 61 s instead of 41 s.
 - **Failed attempts:** A wait of up to 7 s for such a row gave 558, 558 and 585 MiB, which is within the noise. Pebble's experimental value separation, from 1 MiB, lowered the peak to 480 MiB, and the restore from 37 s to 13 s (one run). It was not kept: in the source of v2.1.7, an iterator does not report a damaged block of a blob file to the event listener. The store would then fail each query instead of leaving it to the other replicas, also after a rollback to 0.2.0. Queueing first rows with the chunks of large transactions left a restore of four rows at a time at 692 to 808 MiB. A first lock cannot be extended while it queues, so that was not kept either.
 - **Cost:** The 100 inserts took 75 and 89 s instead of 36 and 63 s. The restore took 53 and 74 s instead of 80 and 110 s, but for such rows it no longer gains from more stores.
 - **Tests:** `TestWritersWaitBeforePebbleStalls` in `internal/storage` and `TestLargestRowsBoundConcurrentWrites` in `internal/backup`. `TestExtensionsOfALargeLockDoNotRewriteItsRows` in `internal/mvcc`. `TestCompactionOfLargeValuesStaysWithinMemory` in `internal/storage`, and the large rows of `TestStoresStayWithinTheirMemoryLimit` in `cmd/tessel`, are allowed failures.

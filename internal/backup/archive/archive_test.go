@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -8,6 +9,7 @@ import (
 
 	"tessel/internal/backup/archive"
 	"tessel/internal/keys"
+	"tessel/internal/knownbug"
 	"tessel/internal/protocol"
 	"tessel/internal/sqlerror"
 )
@@ -54,4 +56,26 @@ func TestCoverageMustBeExact(t *testing.T) {
 	} {
 		require.Equal(t, sqlerror.DataCorrupted, sqlerror.GetCode(check(spans...)), description)
 	}
+}
+
+func TestLargeManifestIsStoredInFilesOfBoundedSize(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K1369", "a gateway holds all of manifest.json") {
+		return
+	}
+	// A part has 4 MiB of rows, so these are about 200 GB.
+	const partCount, maxFileBytes = 50_000, 8 << 20
+	fs := vfs.NewMem()
+	destination, err := archive.Open(&protocol.BackupLocation{Url: "/backup"}, fs)
+	require.NoError(t, err)
+	defer destination.Close()
+	require.NoError(t, destination.Create(t.Context()))
+	var manifest archive.Manifest
+	for index := range partCount {
+		file := archive.File{Name: fmt.Sprintf("%032x.zst", index), SizeBytes: 1 << 20, SHA256: fmt.Sprintf("%064x", index)}
+		manifest.Parts = append(manifest.Parts, archive.Part{Spans: []keys.Span{keys.TableSpan(keys.TableID(100 + index))}, RowCount: 1, RowBytes: 4 << 20, File: file})
+	}
+	require.NoError(t, destination.WriteManifest(t.Context(), &manifest))
+	info, err := fs.Stat("/backup/" + archive.ManifestName)
+	require.NoError(t, err)
+	require.Less(t, info.Size(), int64(maxFileBytes), "a gateway holds all of manifest.json, outside its memory pool")
 }
