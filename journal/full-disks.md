@@ -43,3 +43,32 @@ The refusals kept all writes from a store with 0 bytes, so it never stalled, and
 
 The first version asked only for the whole reserve. On disks that their own rows had filled, one store then stayed at 0 bytes in 2 of 2 runs, while its peers were about to follow.
 The case of those disks has not been repeated with the factor of 2.
+
+An exhausted disk also counts as a slow one, so that it leads no region whose other disks work ([K1450](bugs/K1450.md)).
+
+## Below the limits
+
+Another program can take a disk below a quarter of its reserve with hundreds of MiB left, and then no row could be deleted ([K1451](bugs/K1451.md)).
+
+| Option | Outcome |
+| --- | --- |
+| A lower limit for small deletions | Not built. A series of them would reach it too, and leave no space for compactions. |
+| An allowance that a timer renews | Not built. While the retention keeps the rows, repeated deletions would take all space. |
+| An allowance for prewrites below 16 KiB only | Built first. It refused 200 rows with 200 MiB free. |
+| An allowance of 1/64 of the free space, of which one write takes at most a quarter of the rest (chosen) | A refused statement leaves some for smaller ones. More free space renews it, or 10 minutes without an attempt. |
+
+## Space for compactions
+
+The case of [K1274](bugs/K1274.md) fills three disks of 300 MiB, and then deletes half of the rows, 5,000 at a time, with a retention of 2 s. A build that logged Pebble's events and files showed where the space was.
+The steps are cumulative, and ran on a busy machine. Their gains were not measured apart.
+
+| Step | Outcome |
+| --- | --- |
+| 0.5.2 | 96 of 149 deletions committed. One store then stayed at 2 MiB, with files of up to 8 MiB. |
+| Memtables and files in proportion to a reserve below 2 GiB; segments removed below half of it; a manual compaction of the files whose tombstones free the most | Three runs of one table recovered, and the disks held more rows: up to 344 batches instead of 299. One store spent 30 s at 1 to 7 MiB behind deletion files of 4 MiB. |
+| Deletion files in proportion too | One table recovered. With an index on random keys, a store stalled at 0 bytes ([K1452](bugs/K1452.md)) after 58 of 88 deletions. |
+| Compactions leave the last 2 MiB; a failure delays them in proportion to the reserve; a search for tombstones each second (chosen) | All 174 deletions of one table committed within 140 s, and all 91 with the index within 150 s, after 198 refusals. No write waited for space in the latter. |
+
+One compaction at a time on a full disk was written and dropped before a run: Pebble prefers its own choice to a manual one, so one that does not fit would keep the only slot.
+
+The first version created the data directory in order to measure its file system. Pebble then did not sync that directory's parent, and a simulated power loss took a node's whole disk. The simulation found it before it was merged.

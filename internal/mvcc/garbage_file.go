@@ -52,7 +52,8 @@ func (c *collector) moveKeysToFile() error {
 		}
 	}
 	c.file.recordCount, c.command.StorageKeys, c.keyBytes = c.file.recordCount+len(c.command.StorageKeys), c.command.StorageKeys[:0], 0
-	if c.file.builder.Raw().EstimatedSize() < maxDeletionFileBytes {
+	// The engine's files are smaller on a small disk, where the compaction of this one must fit in the reserve.
+	if int64(c.file.builder.Raw().EstimatedSize()) < min(maxDeletionFileBytes, files.Options.TargetFileSizes[0]) {
 		return nil
 	}
 	return c.flush()

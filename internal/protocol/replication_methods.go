@@ -16,3 +16,7 @@ var (
 	SendSnapshotChunk = transport.NewMethod[SnapshotChunk, SnapshotChunkResponse](
 		"replication.SendSnapshotChunk", transport.ClassBulk)
 )
+
+// IsExhausted reports whether the disk is completely full, which another program can cause. s may be nil.
+// The threshold is below the lowest limit of a store's own writes, which is an eighth of the reserve.
+func (s *DiskSpace) IsExhausted() bool { return s.GetFreeBytes() < min(1<<20, s.GetReserveBytes()/8) }

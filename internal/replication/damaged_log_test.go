@@ -27,7 +27,7 @@ func (c *testCluster) flipBitInLastLog(index int, content []byte) {
 	offset := bytes.Index(log, content)
 	require.Positive(c.t, offset)
 	log[offset] ^= 1
-	require.NoError(c.t, storage.WriteFile(disk, path, log))
+	require.NoError(c.t, storage.WriteFile(disk, path, log, storage.DiscardableCategory))
 }
 
 // Pebble takes damage in the last blocks of its last log for a torn write, and opens without those synced batches.

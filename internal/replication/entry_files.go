@@ -4,18 +4,22 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tessel/internal/replication/raftlog"
+	"tessel/internal/storage"
 )
 
 // WriteFile returns a Proposal.File with content. It waits for the disk, so that the log need not hold content.
+// It does not wait for free space, because the caller holds a request that another leader could serve.
 func (h *Host) WriteFile(content []byte) raftlog.File {
 	file := raftlog.NewFile(content)
-	h.writeEntryFile(file)
+	h.writeEntryFile(file, storage.DiscardableCategory)
 	return file
 }
 
-func (h *Host) writeEntryFile(file raftlog.File) {
-	if err := h.entryFiles.Write(file); err != nil {
+func (h *Host) writeEntryFile(file raftlog.File, category vfs.DiskWriteCategory) {
+	if err := h.entryFiles.Write(file, category); err != nil {
 		h.config.Logger.Warn("cannot write the file of a log entry", "error", err)
 	}
 }
@@ -38,7 +42,7 @@ func (r *Replica) releaseHeldEnvelopes(first envelope) {
 		for _, entry := range e.message.Entries {
 			if raftlog.HasFile(entry) {
 				_, file := raftlog.DecodeFileEntry(entry.Data)
-				r.host.writeEntryFile(file)
+				r.host.writeEntryFile(file, vfs.WriteCategoryUnspecified)
 			}
 		}
 		e, hasNext = r.inbox.releaseFirstHeld()

@@ -90,8 +90,10 @@ func TestDamagedFileOfAnEntryIsRefused(t *testing.T) {
 		c.proposeFiles(1)
 		path := entryFileDirectory + "/" + c.listEntryFiles(0)[0]
 		for expected, damage := range map[string]func(vfs.FS) error{
-			"is missing":                    func(fs vfs.FS) error { return fs.Remove(path) },
-			"does not have the 65536 bytes": func(fs vfs.FS) error { return storage.WriteFile(fs, path, makeFileContent(1)) },
+			"is missing": func(fs vfs.FS) error { return fs.Remove(path) },
+			"does not have the 65536 bytes": func(fs vfs.FS) error {
+				return storage.WriteFile(fs, path, makeFileContent(1), storage.DiscardableCategory)
+			},
 		} {
 			disk := c.nodes[0].disk.CrashClone(vfs.CrashCloneCfg{})
 			require.NoError(t, damage(disk))

@@ -48,7 +48,7 @@ type Host struct {
 	lastReplicaTick atomic.Int64
 	isTickDue       syncutil.Signal
 	peerChanges     workQueue[peerChange]
-	// hasSlowSync is true while the current sync is overdue. The ticker writes it.
+	// hasSlowSync is true while the current sync is overdue, or the disk is exhausted. The ticker writes it.
 	hasSlowSync atomic.Bool
 	// slowSyncStart is the tick at which hasSlowSync was set, while it is.
 	slowSyncStart atomic.Int64

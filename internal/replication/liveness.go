@@ -121,7 +121,8 @@ type failureDetector struct {
 func (d *failureDetector) checkPeers(now tick, due time.Time) {
 	h, delay := d.host, time.Since(due)
 	timeout := tick(d.grace.UpdateTimeout(delay))
-	hasSlowSync := h.logWriter.getSyncTicks(now) > slowSyncTicks+timeout-suspicionTicks
+	// On an exhausted disk, the log may still sync into its preallocated blocks while every other write waits.
+	hasSlowSync := h.logWriter.getSyncTicks(now) > slowSyncTicks+timeout-suspicionTicks || h.GetDiskSpace(h.config.NodeID).IsExhausted()
 	if !h.hasSlowSync.Load() {
 		h.slowSyncStart.Store(int64(now))
 	}

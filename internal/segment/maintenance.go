@@ -24,6 +24,8 @@ const (
 	// failureBackoff suspends builds after an error, which would probably recur.
 	failureBackoff = 10 * time.Second
 	maxWorkerCount = 4
+	// diskCheckInterval exceeds the time from the drop of a segment to the removal of its files.
+	diskCheckInterval = 5 * checkpointInterval
 )
 
 // Run builds, rebuilds, stores and evicts the segments of engine's regions, until ctx ends or Pebble fails.
@@ -60,6 +62,12 @@ func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
 		s.removeIdleResults()
 		return nil
 	})
+	if measureExcess := s.config.MeasureExcessFileBytes; measureExcess != nil {
+		runPeriodically(diskCheckInterval, nil, func() error {
+			s.dropSegmentsOfSize(measureExcess())
+			return nil
+		})
+	}
 	runPeriodically(maintenanceInterval, nil, func() error {
 		s.buildMissingSegments(ctx, engine)
 		return nil
@@ -172,6 +180,20 @@ func (s *Store) closeIdleTables() {
 	for _, t := range s.listTables() {
 		if t.lastUse.getIdleTime(s) > tableIdleTimeout {
 			t.close()
+		}
+	}
+}
+
+// dropSegmentsOfSize drops segments until their files have sizeBytes. They are built again once the disk has space.
+func (s *Store) dropSegmentsOfSize(sizeBytes int64) {
+	if sizeBytes <= 0 {
+		return
+	}
+	for _, segment := range s.listSegments() {
+		if sizeBytes > 0 && !segment.isPlaceholder() && segment.table.dropSegment(segment) {
+			for _, l := range segment.listLayers() {
+				sizeBytes -= l.file.size
+			}
 		}
 	}
 }

@@ -46,6 +46,8 @@ type Config struct {
 	MaxDeltaPercent int
 	// MeasureRegion, if not nil, returns about the bytes of a local replica, so that small ones can share a segment. It is not called before Run.
 	MeasureRegion func(protocol.RegionID) int64
+	// MeasureExcessFileBytes, if not nil, returns the size of the files that must be removed because the disk is full.
+	MeasureExcessFileBytes func() int64
 	// PrepareThread, if not nil, is called once on each goroutine of the periodic maintenance.
 	PrepareThread func()
 	// RunBuild runs each build from the row store for which no scan waits, and RunReads the reads ahead of scans.

@@ -60,6 +60,7 @@ func (n *node) openEngine(
 	engineConfig := storage.Config{
 		FS: n.config.FS, Directory: n.getPath(n.description.Role.Label()), CacheSize: cacheBytes, Comparer: comparer, Logger: n.config.Logger,
 		Collectors: collectors, Hooks: n.config.Hooks, NodeName: n.description.Name, StopWaiting: ctx.Done(),
+		DiskReserveBytes: n.measureDefaultReserve(),
 	}
 	n.lowerBackgroundPriority(&engineConfig)
 	engine, err := storage.Open(engineConfig)

@@ -3,6 +3,8 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
+	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,6 +28,8 @@ const (
 	// fullDiskFlushInterval separates the flushes of a full disk. Deletions free space only after a flush
 	// and a compaction, and without new rows the memtable would never fill.
 	fullDiskFlushInterval = 5 * time.Second
+	// reclaimInterval is shorter, because the files that a flush has just replaced have no statistics yet.
+	reclaimInterval = time.Second
 )
 
 // startDiskMonitor keeps the disk's conditions current, from before the first heartbeat.
@@ -43,6 +47,32 @@ func (n *node) startDiskMonitor(ctx context.Context, engine *storage.Engine, con
 		return nil
 	})
 	n.tasks.Go(func() error { return flushFullDisk(ctx, engine, conditions) })
+	n.tasks.Go(func() error {
+		n.compactFullDisk(ctx, engine, conditions)
+		return nil
+	})
+}
+
+// compactFullDisk has a goroutine of its own, because a long compaction must not delay the flushes.
+func (n *node) compactFullDisk(ctx context.Context, engine *storage.Engine, conditions *membership.Conditions) {
+	isNeeded := func() bool { return conditions.IsDiskFull.Load() && engine.HasSpaceForNewLog() }
+	for timeutil.Sleep(ctx, reclaimInterval) {
+		if !conditions.IsDiskFull.Load() {
+			continue
+		} else if err := engine.ReclaimSpace(ctx, isNeeded); err != nil && ctx.Err() == nil {
+			n.config.Logger.Warn("cannot compact the deletions on the full disk", "error", err)
+		}
+	}
+}
+
+// measureSegmentExcess returns the bytes that segments must free for deletions and compactions. The disk stays
+// below its minimum, because new rows would otherwise take that space. An exhausted disk frees none, since it would limit the writes of its regions again.
+func (n *node) measureSegmentExcess() int64 {
+	space := n.diskSpace.Load()
+	if space.GetFreeBytes() >= space.GetReserveBytes()/2 || space.IsExhausted() {
+		return 0
+	}
+	return int64(space.ReserveBytes/4*3 - space.FreeBytes)
 }
 
 // flushFullDisk waits for each flush. Those that wait for space would otherwise queue memtables until the engine stops all writes.
@@ -65,6 +95,17 @@ func flushFullDisk(ctx context.Context, engine *storage.Engine, conditions *memb
 
 func getDefaultMinFreeBytes(usage vfs.DiskUsage) uint64 {
 	return min(usage.TotalBytes/minFreeDiskDivisor, maxDefaultMinFreeDisk)
+}
+
+// measureDefaultReserve returns 0 if the file system of the data directory does not report its size.
+// It must not create that directory, because the engine syncs only the ancestors of those that it creates itself.
+func (n *node) measureDefaultReserve() int64 {
+	fs := n.config.FS
+	for path := n.config.DataDir; ; path = fs.PathDir(path) {
+		if usage, err := fs.GetDiskUsage(path); !errors.Is(err, os.ErrNotExist) || path == fs.PathDir(path) {
+			return int64(getDefaultMinFreeBytes(usage))
+		}
+	}
 }
 
 // measureDisk changes nothing on a file system that does not report its usage.

@@ -69,16 +69,17 @@ func startStore(ctx context.Context, node *node) error {
 	node.addCleanup(router.Close)
 	var regions *store.Store
 	segments, err := segment.OpenStore(segment.Config{
-		DB:            engine.DB,
-		FS:            node.newSegmentFS(),
-		Directory:     node.getPath(segmentDirectory),
-		MemoryLimit:   cmp.Or(config.SegmentMemoryLimit, divisibleBytes/100*segmentPercent),
-		MeasureRegion: func(id protocol.RegionID) int64 { return regions.MeasureRegion(id) },
-		RunBuild:      engine.RunInBackground,
-		PrepareThread: node.newOneCoreThreadPreparer(writeNice),
-		RunReads:      node.startThreadPool(queryNice),
-		Logger:        config.Logger,
-		Registerer:    node.registry,
+		DB:                     engine.DB,
+		FS:                     node.newSegmentFS(),
+		Directory:              node.getPath(segmentDirectory),
+		MemoryLimit:            cmp.Or(config.SegmentMemoryLimit, divisibleBytes/100*segmentPercent),
+		MeasureRegion:          func(id protocol.RegionID) int64 { return regions.MeasureRegion(id) },
+		MeasureExcessFileBytes: node.measureSegmentExcess,
+		RunBuild:               engine.RunInBackground,
+		PrepareThread:          node.newOneCoreThreadPreparer(writeNice),
+		RunReads:               node.startThreadPool(queryNice),
+		Logger:                 config.Logger,
+		Registerer:             node.registry,
 	})
 	if err != nil {
 		return err

@@ -36,6 +36,11 @@ const (
 	minMemTableSize  = 1 << 20
 	// maxMemTableSize bounds the log that a restart replays.
 	maxMemTableSize = 256 << 20
+	// flushedFileSize is the target size of a file in level 0. It doubles with each level.
+	flushedFileSize, minFlushedFileSize = 4 << 20, 64 << 10
+	// fullSizeReserve is the Config.DiskReserveBytes that maxMemTableSize and flushedFileSize need. A compaction writes about
+	// ten files before it frees any, and each memtable keeps a log of its size. A smaller reserve lowers both in proportion.
+	fullSizeReserve = 2 << 30
 	// The replicas of a region get the same writes. With memtables of one size they would all flush at once, and a read
 	// would find none with time to spare. So each node's are smaller by up to maxMemTableSpreadPercent.
 	maxMemTableSpreadPercent = 25
@@ -62,6 +67,8 @@ type Config struct {
 	Directory string
 	// CacheSize bounds the block cache and the memtables together, in bytes. The default is 64 MiB.
 	CacheSize int64
+	// DiskReserveBytes is the free space of a nearly full disk, in which flushes and compactions must fit. 0 means that it is unknown.
+	DiskReserveBytes int64
 	// NodeName varies the size of the memtables.
 	NodeName string
 	// Comparer must order keys below MinStateMachinePrefix bytewise. The default is Pebble's.
@@ -132,10 +139,15 @@ func exitOnCorruption(info pebble.DataCorruptionInfo) {
 	select {}
 }
 
+// scaleToDiskReserve returns the part of value, which is at most 1<<31, that suits c.DiskReserveBytes.
+func (c Config) scaleToDiskReserve(value int64) int64 {
+	return value * min(cmp.Or(c.DiskReserveBytes, fullSizeReserve), fullSizeReserve) / fullSizeReserve
+}
+
 // Open opens or creates the database in config.Directory. It fails if the manifest or a write-ahead log is damaged or missing.
 func Open(config Config) (*Engine, error) {
 	cacheSize := cmp.Or(config.CacheSize, defaultCacheSize)
-	memTableSize := min(max(cacheSize/8, minMemTableSize), maxMemTableSize)
+	memTableSize := max(min(cacheSize/8, config.scaleToDiskReserve(maxMemTableSize)), minMemTableSize)
 	memTableSize -= memTableSize / 100 * int64(crc32.ChecksumIEEE([]byte(config.NodeName))%maxMemTableSpreadPercent)
 	waitingFS, isDiskFull := newSpaceWaitingFS(config), new(atomic.Bool)
 	options := &pebble.Options{
@@ -164,7 +176,7 @@ func Open(config Config) (*Engine, error) {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
 	options.Levels[0].IndexBlockSize = indexBlockSize
-	options.TargetFileSizes[0] = 4 << 20
+	options.TargetFileSizes[0] = max(config.scaleToDiskReserve(flushedFileSize), minFlushedFileSize)
 	backlog := new(backlog)
 	backlog.listenTo(options.EventListener)
 	options.EnsureDefaults()

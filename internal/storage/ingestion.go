@@ -164,7 +164,7 @@ func (e *Engine) IngestFile(batch *pebble.Batch, file DurableFile) (err error) {
 	fs := e.Options.FS
 	path := fs.PathJoin(e.Directory, ingestionDirectory, fmt.Sprintf("%d.sst", e.lastIngestionNumber.Add(1)))
 	if file.Path == "" || fs.Link(file.Path, path) != nil {
-		err = WriteFile(fs, path, file.Content)
+		err = WriteFile(fs, path, file.Content, vfs.WriteCategoryUnspecified)
 	}
 	// Pebble syncs no empty batch.
 	if err := errors.Join(err, batch.LogData(nil, nil), batch.Commit(pebble.Sync)); err != nil {
@@ -241,8 +241,8 @@ func (e *Engine) overlapsMemTables(bounds []pebble.KeyRange) bool {
 }
 
 // WriteFile creates and syncs a file with content.
-func WriteFile(fs vfs.FS, path string, content []byte) error {
-	file, err := CreateFile(fs, path, vfs.WriteCategoryUnspecified)
+func WriteFile(fs vfs.FS, path string, content []byte, category vfs.DiskWriteCategory) error {
+	file, err := CreateFile(fs, path, category)
 	if err != nil {
 		return err
 	}

@@ -103,7 +103,7 @@ func TestFilesWithVersionsOfOneRowAreIngestedInAnyOrder(t *testing.T) {
 			content, err := builder.Finish()
 			require.NoError(t, err)
 			paths = append(paths, fmt.Sprintf("%d.sst", version))
-			require.NoError(t, WriteFile(fs, paths[len(paths)-1], content))
+			require.NoError(t, WriteFile(fs, paths[len(paths)-1], content, DiscardableCategory))
 		}
 		require.NoError(t, engine.Ingest(t.Context(), paths))
 		for _, version := range versions {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"syscall"
@@ -19,7 +20,13 @@ import (
 const (
 	spaceRetryInterval = 50 * time.Millisecond
 	// compactionRetryDelay follows a compaction that found no space. Pebble would start the next at once.
-	compactionRetryDelay = 5 * time.Second
+	// On a small disk, a failure wastes less work, and the delay is shorter in proportion.
+	compactionRetryDelay, minCompactionRetryDelay = 5 * time.Second, 250 * time.Millisecond
+	// Compactions leave maxProtectedBytes free, or 1/protectedReserveDivisor of a small reserve. A write of the manifest that
+	// waits for their space would never end, because Pebble needs the manifest's lock before it removes their files.
+	maxProtectedBytes, protectedReserveDivisor = 2 << 20, 16
+	// spaceCheckBytes is the output of all compactions between two checks of the free space. Less than that cannot be protected.
+	spaceCheckBytes = 64 << 10
 
 	// The writes of these categories fail instead of waiting, because the removal of their files frees the space that others wait for.
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
@@ -39,10 +46,18 @@ type spaceWaitingFS struct {
 	isOpen              atomic.Bool
 	logLimiter          rate.Sometimes
 	compactionRetryTime timeutil.AtomicTime
+	retryDelay          time.Duration
+	directory           string
+	protectedBytes      uint64
+	compactedBytes      atomic.Int64
 }
 
 func newSpaceWaitingFS(config Config) *spaceWaitingFS {
-	return &spaceWaitingFS{FS: config.FS, logger: config.Logger, stopWaiting: config.StopWaiting, logLimiter: rate.Sometimes{Interval: 10 * time.Second}}
+	return &spaceWaitingFS{
+		FS: config.FS, logger: config.Logger, stopWaiting: config.StopWaiting, logLimiter: rate.Sometimes{Interval: 10 * time.Second},
+		retryDelay: max(time.Duration(config.scaleToDiskReserve(compactionRetryDelay.Milliseconds()))*time.Millisecond, minCompactionRetryDelay),
+		directory:  config.Directory, protectedBytes: uint64(min(config.DiskReserveBytes/protectedReserveDivisor, maxProtectedBytes)),
+	}
 }
 
 func (fs *spaceWaitingFS) Unwrap() vfs.FS { return fs.FS }
@@ -112,9 +127,20 @@ func (fs *spaceWaitingFS) Rename(oldPath, path string) error {
 // delayCompactions returns err.
 func (fs *spaceWaitingFS) delayCompactions(err error) error {
 	if isOutOfSpace(err) {
-		fs.compactionRetryTime.Store(time.Now().Add(compactionRetryDelay))
+		fs.compactionRetryTime.Store(time.Now().Add(fs.retryDelay))
 	}
 	return err
+}
+
+// checkCompactionSpace counts a write of sizeBytes, and may return ENOSPC if that would take protectedBytes.
+func (fs *spaceWaitingFS) checkCompactionSpace(sizeBytes int64) error {
+	if fs.protectedBytes < spaceCheckBytes || fs.compactedBytes.Add(sizeBytes)%spaceCheckBytes >= sizeBytes {
+		return nil
+	}
+	if usage, err := fs.GetDiskUsage(fs.directory); err == nil && usage.AvailBytes < fs.protectedBytes+uint64(sizeBytes) {
+		return fmt.Errorf("%w: %d bytes are free in %s, and compactions leave %d", syscall.ENOSPC, usage.AvailBytes, fs.directory, fs.protectedBytes)
+	}
+	return nil
 }
 
 type spaceWaitingFile struct {
@@ -136,7 +162,9 @@ type compactionFile struct {
 	fs *spaceWaitingFS
 }
 
-func (f compactionFile) Write(data []byte) (int, error) {
-	length, err := f.File.Write(data)
+func (f compactionFile) Write(data []byte) (length int, err error) {
+	if err = f.fs.checkCompactionSpace(int64(len(data))); err == nil {
+		length, err = f.File.Write(data)
+	}
 	return length, f.fs.delayCompactions(err)
 }

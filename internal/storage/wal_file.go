@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -104,7 +105,7 @@ func (f *walFile) SyncData() error {
 func (e *Engine) HasSpaceForNewLog() bool {
 	const requiredBytes = 2 * maxFullDiskPreallocationSize
 	fs := e.Options.FS
-	path := fs.PathJoin(e.Directory, ingestionDirectory, "space-probe")
+	path := fs.PathJoin(e.Directory, ingestionDirectory, fmt.Sprintf("space-probe-%d", e.lastIngestionNumber.Add(1)))
 	file, err := fs.Create(path, DiscardableCategory)
 	if err == nil {
 		err = errors.Join(file.Preallocate(0, requiredBytes), file.Close(), fs.Remove(path))

@@ -52,8 +52,9 @@ type diskSpaceLimiter struct {
 	// getDiskSpace returns nil if the node's space is unknown.
 	getDiskSpace func(protocol.NodeID) *protocol.DiskSpace
 
-	mutex   sync.Mutex
-	pending map[protocol.NodeID]pendingWrites
+	mutex      sync.Mutex
+	pending    map[protocol.NodeID]pendingWrites
+	allowances map[allowanceKey]*allowance
 }
 
 // diskWrite is a request for sizeBytes on each disk of region, which must leave 1/reserveDivisor of its reserve and promisedBytes.
@@ -70,10 +71,8 @@ func (w diskWrite) getSpareBytes(space *protocol.DiskSpace) int64 {
 // healthyReserveFactor excludes disks that fill up together with an exhausted one, since a second stall would end the majority.
 const healthyReserveFactor = 2
 
-// isExhausted reports whether the disk of replica is completely full, which the limits do not cause, but another program can.
 func (l *diskSpaceLimiter) isExhausted(replica *protocol.Replica) bool {
-	space := l.getDiskSpace(replica.Node())
-	return space != nil && space.FreeBytes < min(freeSpaceToleranceBytes, space.ReserveBytes/collectionReserveDivisor)
+	return l.getDiskSpace(replica.Node()).IsExhausted()
 }
 
 // listLimitingReplicas returns the replicas whose disks limit the writes to region. An exhausted disk counts as a failed one
@@ -152,15 +151,24 @@ func needsDiskSpace(mutation mvcc.Mutation) bool {
 	return mutation.Kind != mvcc.KindDelete && mutation.Kind != mvcc.KindLock && isUserRow(mutation)
 }
 
-// findRefusedMutations returns the test for the mutations of a small prewrite that the disks of region have no space for, or nil.
-func (s *Store) findRefusedMutations(region *protocol.RegionDescriptor) func(mvcc.Mutation) bool {
+// hasFullDisk reports whether a disk that limits the writes to region refuses new rows.
+func (s *Store) hasFullDisk(region *protocol.RegionDescriptor) bool {
 	// The first condition keeps the lookups of peers out of the usual case.
-	if !slices.ContainsFunc(region.GetReplicas(), s.isDiskFull) || !slices.ContainsFunc(s.diskSpace.listLimitingReplicas(region), s.isDiskFull) {
+	return slices.ContainsFunc(region.GetReplicas(), s.isDiskFull) && slices.ContainsFunc(s.diskSpace.listLimitingReplicas(region), s.isDiskFull)
+}
+
+// findRefusedMutations returns the test for the mutations of a small prewrite that the disks of region have no space for, or nil.
+// The test may spend an allowance, so it must be called at most once for each mutation.
+func (s *Store) findRefusedMutations(region *protocol.RegionDescriptor) func(mvcc.Mutation) bool {
+	if !s.hasFullDisk(region) {
 		return nil
 	} else if s.diskSpace.hasSpace(diskWrite{region: region, reserveDivisor: prewriteReserveDivisor}) {
 		return needsDiskSpace
 	}
-	return isUserRow
+	return func(mutation mvcc.Mutation) bool {
+		write := diskWrite{region: region, sizeBytes: int64(mutation.GetChargedSize()), reserveDivisor: prewriteReserveDivisor}
+		return needsDiskSpace(mutation) || isUserRow(mutation) && !s.diskSpace.spendAllowance(write)
+	}
 }
 
 // admitToDisks returns the first row of a prewrite that the disks of its region have no space for, or nil.
@@ -170,18 +178,25 @@ func (s *Store) admitToDisks(ctx context.Context, command *protocol.RegionComman
 		return nil, nil
 	}
 	write := diskWrite{region: replica.Region(), sizeBytes: int64(len(prewrite.GetMutations())), reserveDivisor: stagingReserveDivisor}
-	if key := findMutationKey(prewrite, s.findRefusedMutations(write.region)); key != nil || write.sizeBytes < minCountedWriteBytes {
-		return key, nil
+	if write.sizeBytes < minCountedWriteBytes {
+		return findMutationKey(prewrite, s.findRefusedMutations(write.region)), nil
+	} else if s.hasFullDisk(write.region) {
+		if key := findMutationKey(prewrite, needsDiskSpace); key != nil {
+			return key, nil
+		}
 	}
-	if prewrite.GetStagedRun() == nil {
+	isStaged := prewrite.GetStagedRun() != nil
+	if !isStaged {
 		// The resolution of a lock writes its row again, and cannot be refused.
 		write.reserveDivisor = prewriteReserveDivisor
 		write.promisedBytes, _ = s.rows.MeasureLocks(minLargePrewriteBytes)
 	}
-	if err = s.diskSpace.admit(ctx, write, slot.release); errors.Is(err, errNoDiskSpace) {
-		return findMutationKey(prewrite, isUserRow), nil
+	if err = s.diskSpace.admit(ctx, write, slot.release); !errors.Is(err, errNoDiskSpace) {
+		return nil, err
+	} else if !isStaged && findMutationKey(prewrite, needsDiskSpace) == nil && s.diskSpace.spendAllowance(write) {
+		return nil, nil
 	}
-	return nil, err
+	return findMutationKey(prewrite, isUserRow), nil
 }
 
 // findMutationKey returns the key of the first mutation that matches, or nil. isMatch may be nil.
@@ -203,7 +218,11 @@ func (s *Store) admitCollection(ctx context.Context, region *protocol.RegionDesc
 	if len(collect.GetDroppedSpans()) > 0 || len(collect.GetStorageKeys()) == 0 && collect.GetDeletionFile() == nil {
 		return nil
 	}
-	return s.diskSpace.admit(ctx, diskWrite{region: region, sizeBytes: int64(collect.SizeVT()), reserveDivisor: collectionReserveDivisor}, func() {})
+	write := diskWrite{region: region, sizeBytes: int64(collect.SizeVT()), reserveDivisor: collectionReserveDivisor}
+	if err := s.diskSpace.admit(ctx, write, func() {}); !errors.Is(err, errNoDiskSpace) || !s.diskSpace.spendAllowance(write) {
+		return err
+	}
+	return nil
 }
 
 func (s *Store) isDiskFull(replica *protocol.Replica) bool {

@@ -42,3 +42,34 @@ func TestWritesStopAtTheirShareOfTheReserveDespiteLateReports(t *testing.T) {
 		}
 	})
 }
+
+func TestAllowanceBelowTheLimitIsRenewedOnlyByFreedSpaceOrIdleTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeBytes, restBytes = 1 << 10, (remainderDivisor - 1) << 10
+		freeBytes := uint64(minAllowanceFreeBytes + 64<<20)
+		limiter := diskSpaceLimiter{getDiskSpace: func(protocol.NodeID) *protocol.DiskSpace {
+			return &protocol.DiskSpace{FreeBytes: freeBytes, ReserveBytes: 2 << 30}
+		}}
+		spendAll := func(reserveDivisor int64) (spentBytes int) {
+			region := &protocol.RegionDescriptor{Replicas: []*protocol.Replica{{NodeId: 1}}}
+			for limiter.spendAllowance(diskWrite{region: region, sizeBytes: writeBytes, reserveDivisor: reserveDivisor}) {
+				spentBytes += writeBytes
+			}
+			return spentBytes
+		}
+		require.Equal(t, 1<<20-restBytes, spendAll(prewriteReserveDivisor))
+		require.Equal(t, 2<<20-restBytes, spendAll(collectionReserveDivisor))
+		for range 5 {
+			time.Sleep(allowanceIdleTimeout / 2)
+			require.Zero(t, spendAll(prewriteReserveDivisor))
+		}
+		freeBytes++
+		require.Equal(t, 1<<20-restBytes, spendAll(prewriteReserveDivisor))
+		time.Sleep(allowanceIdleTimeout)
+		require.Equal(t, 1<<20-restBytes, spendAll(prewriteReserveDivisor))
+
+		freeBytes = minAllowanceFreeBytes
+		time.Sleep(allowanceIdleTimeout)
+		require.Zero(t, spendAll(prewriteReserveDivisor))
+	})
+}

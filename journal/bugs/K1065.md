@@ -7,7 +7,9 @@ Status: partly fixed
 - **Cause:** Pages were not rewritten when a feature arrived, and summaries omitted the limits of their pages. That command quoted a name that `tessel.data_loss` has already quoted.
 - **Fix:** The pages that were wrong are corrected. "Run" means that the behavior was observed on real processes; the other rows come from reading the pages and the code.
 - **Still open:** X11 is a broken promise, and so is a part of X8. X10, X12, X13, X22 and X25 wait for other bugs.
-- **Test:** `TestListedNamesAcceptTheLossOfPartitionsAndOfTablesOutsidePublic` in `internal/integration/recovery`. X8 has `TestForeignKeyStaysValidOnlyWhileThePublisherEnforcesIt` and the expected failure `TestForeignKeyCoversRowsThatClientsWriteIntoSubscribedTables` in `internal/integration/subscription`. X11 has none.
+- **Test:** `TestListedNamesAcceptTheLossOfPartitionsAndOfTablesOutsidePublic` in `internal/integration/recovery`. X8 has `TestForeignKeyStaysValidOnlyWhileThePublisherEnforcesIt` and the expected failure `TestForeignKeyCoversRowsThatClientsWriteIntoSubscribedTables` in `internal/integration/subscription`. `TestBusyClientMeetsNoErrorAtGatewayStopWithDefaultDelay` in `internal/integration/operations` is an expected failure for X11.
+- **Tried for X11:** On paper only. A default delay of 30 s covers only pools with a shorter connection lifetime, and pgxpool's default is an hour. It would also delay every stop that has an idle client.
+  The protocol has no message that asks a client to reconnect, so a full fix must pass the open connections and their sessions to the next process.
 
 | | Subject | State |
 | --- | --- | --- |

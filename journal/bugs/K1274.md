@@ -1,11 +1,16 @@
 # K1274: Deletions do not free a small disk whose compactions do not fit
 
-Status: open
+Status: fixed
 
 - **Found by:** repeating the case of [K1272](K1272.md) after its fix.
-- **Symptom:** On disks of 300 MiB, with a reserve of 30 MiB, two of three stores stayed at 1 to 6 MiB free, and every `DELETE` failed with 53100. `DROP TABLE` freed them within 15 s. Larger disks were not tried.
-- **Cause:** Deleted rows free space only through a compaction, which writes its output before it removes its input, and fails every 5 s without space. One store in that state still had 29 MiB of column segments, which can be rebuilt.
-- **Tried:** Freeing the recycled logs (K1272), which is not enough. Writing past such a store after 30 s is in `fbf87e8e`, and was removed: it did not end the state, and in one run two stores stalled and their regions lost the majority.
-  In another run of that version, a store had exited for an unknown reason.
-- **Not tried:** Removing the segments below a quarter of the reserve, and smaller compactions on a full disk.
-- **Tests:** `TestStoreWithoutSpaceForCompactionsRemovesItsSegments` in `internal/integration/operations` is an expected failure. It shows the segments that stay, not the failed compactions.
+- **Symptom:** On disks of 300 MiB, with a reserve of 30 MiB, stores stayed at 1 to 6 MiB free, and every `DELETE` failed with 53100.
+- **Causes:**
+  1. A compaction writes its output before it removes its input. Files of 4 to 16 MiB, deletion files of 4 MiB and memtables sized by the memory made it larger than the space that deletions leave.
+  2. Deleted records of the Raft journal kept up to a third of the disk. Their tombstones are too small for Pebble to compact their level.
+  3. Column segments kept their space, although they can be built again.
+  4. A failed compaction delayed all others by 5 s, and could [stall the store](K1452.md).
+- **Fix:** [Sizes follow the reserve, and a full store reclaims space by itself](../full-disks.md#space-for-compactions).
+- **Failed attempt:** Writing past such a store after 30 s is in `fbf87e8e`, and was removed: it did not end the state, and in one run two stores stalled and their regions lost the majority.
+- **Cost:** A disk of less than 20 GiB has smaller memtables and files, and so more flushes. Queries on a store below half of its reserve can lose their segments.
+  Pebble can still choose a compaction that does not fit. With an index on random keys, about two thirds of the deletions got 53100 and had to be repeated.
+- **Tests:** `TestFilesAndLogsAreSmallBesideASmallReserve` and `TestReclaimSpaceCompactsTheTombstonesOfLargeValues` in `internal/storage`, and `TestStoreWithoutSpaceForCompactionsRemovesItsSegments` in `internal/integration/operations`.

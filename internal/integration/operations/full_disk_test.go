@@ -49,11 +49,18 @@ func TestEachRemedyForFullDiskLeavesSpaceForTheNext(t *testing.T) {
 		f.Second.RequireResult("DELETE FROM requests WHERE id <= 2000", "DELETE 500")
 
 		setFreePercent(20)
-		f.Second.RequireError("DELETE FROM requests", sqlerror.DiskFull)
-		f.Second.RequireError("DELETE FROM requests WHERE id = 4000", sqlerror.DiskFull)
-		f.Second.RequireResult("SELECT count(*) FROM requests", "2000")
+		f.First.RequireError("DELETE FROM requests", sqlerror.DiskFull)
+		f.Second.RequireResult("DELETE FROM requests WHERE id > 3800", "DELETE 200")
+		f.Second.RequireError("INSERT INTO requests VALUES (0, '')", sqlerror.DiskFull)
 
-		setFreePercent(1)
+		setFreePercent(5)
+		f.Second.RequireError("DELETE FROM requests", sqlerror.DiskFull)
+		f.Second.RequireResult("DELETE FROM requests WHERE id = 3800", "DELETE 1")
+
+		freeBytes.Store(3 << 20)
+		time.Sleep(2 * time.Second)
+		f.Second.RequireError("DELETE FROM requests WHERE id = 3000", sqlerror.DiskFull)
+		f.Second.RequireResult("SELECT count(*) FROM requests", "1799")
 		f.Second.Run("TRUNCATE requests")
 		f.Second.Run("DROP TABLE requests")
 	})

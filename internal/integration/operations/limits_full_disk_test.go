@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/integration/harness"
-	"tessel/internal/knownbug"
 	"tessel/internal/testcluster"
 )
 
@@ -28,16 +27,14 @@ func (f segmentCountingFS) Create(path string, category vfs.DiskWriteCategory) (
 }
 
 func (f segmentCountingFS) Remove(path string) error {
-	if strings.Contains(path, "segments/") {
+	err := f.FS.Remove(path)
+	if err == nil && strings.Contains(path, "segments/") {
 		f.fileCount.Add(-1)
 	}
-	return f.FS.Remove(path)
+	return err
 }
 
 func TestStoreWithoutSpaceForCompactionsRemovesItsSegments(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K1274", "segment files keep the space") {
-		return
-	}
 	var freeBytes atomic.Uint64
 	var fileCount atomic.Int64
 	freeBytes.Store(5 * fixedSpaceReserveBytes)
@@ -47,11 +44,14 @@ func TestStoreWithoutSpaceForCompactionsRemovesItsSegments(t *testing.T) {
 		f.First.Run("CREATE TABLE requests (id int PRIMARY KEY, body text)")
 		f.First.Run("INSERT INTO requests SELECT id, md5(id::text) FROM generate_series(1, 20000) id")
 		time.Sleep(30 * time.Second)
-		initialCount := fileCount.Load()
-		require.Positive(t, initialCount)
+		require.Positive(t, fileCount.Load())
 
 		freeBytes.Store(fixedSpaceReserveBytes / 100)
 		time.Sleep(30 * time.Second)
-		require.Less(t, fileCount.Load(), initialCount, "segment files keep the space that compactions need")
+		require.Zero(t, fileCount.Load(), "segment files keep the space that compactions need")
+		f.First.RequireResult("SELECT count(DISTINCT body) FROM requests", "20000")
+
+		freeBytes.Store(5 * fixedSpaceReserveBytes)
+		f.WaitUntil("the three stores have segments again", func() bool { return fileCount.Load() >= 3 })
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/integration/harness"
+	"tessel/internal/knownbug"
 	"tessel/internal/server"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
@@ -134,8 +135,9 @@ func TestRegionsLeaveFullDiskAndReturnOnlyToAmpleSpace(t *testing.T) {
 }
 
 func TestFullDiskRefusesRowsAndRecovers(t *testing.T) {
+	const initialCapacityBytes = 8 << 20
 	var capacityBytes atomic.Int64
-	capacityBytes.Store(8 << 20)
+	capacityBytes.Store(initialCapacityBytes)
 	harness.RunOperationsTest(t, testcluster.Options{MetaCount: 1, Retention: 2 * time.Second, WrapFS: func(name string, fs vfs.FS) vfs.FS {
 		if name == "store-3" {
 			return limitedFS{fs, &capacityBytes}
@@ -152,6 +154,14 @@ func TestFullDiskRefusesRowsAndRecovers(t *testing.T) {
 				return err != nil
 			})
 			require.Equal(t, sqlerror.DiskFull, harness.GetCode(err), err)
+			// A full store compacts garbage of its own. The disk shrinks with that, so that only the rows of bulk can free it.
+			capacityBytes.Store(1 << 20)
+			time.Sleep(20 * time.Second)
+			capacityBytes.Store(initialCapacityBytes)
+			usage, err := limitedFS{f.GetDisk("store-3"), &capacityBytes}.GetDiskUsage("")
+			require.NoError(t, err)
+			capacityBytes.Add(-int64(usage.AvailBytes))
+			time.Sleep(time.Second)
 			f.WaitForState("store-3", "disk full")
 			f.Second.RequireError(harness.FormatTransfer(1), sqlerror.DiskFull)
 			f.Second.RequireResult("SELECT sum(balance) FROM accounts", "200000")
@@ -159,6 +169,25 @@ func TestFullDiskRefusesRowsAndRecovers(t *testing.T) {
 			f.WaitForState("store-3", "active")
 			time.Sleep(time.Second)
 			f.Second.RequireResult(harness.FormatTransfer(1), "UPDATE 1")
+			capacityBytes.Store(initialCapacityBytes)
 		}
+	})
+}
+
+func TestBusyClientMeetsNoErrorAtGatewayStopWithDefaultDelay(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K1065", "SQLSTATE 57P01|write failed|unexpected EOF") {
+		return
+	}
+	harness.RunOperationsTest(t, testcluster.Options{MetaCount: 1, ShutdownTimeout: 30 * time.Second}, func(t *testing.T, f harness.Fixture) {
+		var stop sync.WaitGroup
+		defer stop.Wait()
+		stop.Go(func() { f.Stop("gateway-2") })
+		// The client keeps its connection for 5 s, as a pool with that lifetime does.
+		for range 50 {
+			_, err := f.Second.Exec(t.Context(), "SELECT 1")
+			require.NoError(t, err)
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.NoError(t, f.Second.Close(t.Context()))
 	})
 }

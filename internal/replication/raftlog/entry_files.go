@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tessel/internal/replication/codec"
@@ -112,7 +113,7 @@ func (f *EntryFiles) getPath(id FileID) string {
 }
 
 // Write makes file durable, unless it is known. After an error, its entry is stored whole.
-func (f *EntryFiles) Write(file File) error {
+func (f *EntryFiles) Write(file File, category vfs.DiskWriteCategory) error {
 	written := &entryFile{isBeingWritten: true, checksum: crc32.Checksum(file.Content, checksumTable)}
 	f.mutex.Lock()
 	isKnown := f.files[file.ID] != nil
@@ -125,7 +126,7 @@ func (f *EntryFiles) Write(file File) error {
 	}
 	fs := f.engine.Options.FS
 	f.engine.WaitBeforeSync()
-	err := errors.Join(storage.WriteFile(fs, f.getPath(file.ID), file.Content), storage.SyncDirectory(fs, f.directory))
+	err := errors.Join(storage.WriteFile(fs, f.getPath(file.ID), file.Content, category), storage.SyncDirectory(fs, f.directory))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	written.isDurable, written.isBeingWritten, written.writeTime = err == nil, false, time.Now()

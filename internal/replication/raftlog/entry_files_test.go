@@ -23,7 +23,7 @@ func TestEntryFileOutlastsTheJournalRecordThatRefersToIt(t *testing.T) {
 		require.NoError(t, err)
 		const recordSequence Sequence = 7
 		file := NewFile([]byte("content"))
-		require.NoError(t, files.Write(file))
+		require.NoError(t, files.Write(file, storage.DiscardableCategory))
 		stored := files.detach(codec.NewEntry(1, 1, raftpb.EntryNormal, file.EncodeEntry(nil)), func(file *entryFile) { file.lastSequence = recordSequence })
 		readEntry := func() error {
 			_, err := files.attach(stored)

@@ -63,7 +63,7 @@ func TestLoadedLogMatchesModel(t *testing.T) {
 					if rapid.Bool().Draw(t, "has_file") {
 						file := NewFile([]byte{byte(term), byte(firstIndex + i)})
 						if data = file.EncodeEntry(data); rapid.Bool().Draw(t, "is_written") {
-							require.NoError(t, files.Write(file))
+							require.NoError(t, files.Write(file, storage.DiscardableCategory))
 							files.files[file.ID].writeTime = time.Time{}
 						}
 					}
