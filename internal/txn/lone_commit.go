@@ -167,8 +167,8 @@ func (c *loneCommit) prewrite(ctx context.Context, method command.Method, mutati
 		}
 		return lanes.chooseForChunk(mutations).Acquire(ctx, priorityTime, iterateRowSizes(mutations))
 	}
-	send := func(credits *batch.Credits) error {
-		return sendWithCredits(ctx, c.Coordinator.Commands, c.newPrewriteSender(method), mutations, credits)
+	send := func(outage *outageWait) error {
+		return sendWithCredits(ctx, c.Coordinator.Commands, c.newPrewriteSender(method, outage), mutations, outage.credits)
 	}
 	if c.isStaged {
 		return c.retryWhileRefused(ctx, acquire, send, mvcc.StatusLocked, mvcc.StatusRowLocked)
@@ -176,7 +176,7 @@ func (c *loneCommit) prewrite(ctx context.Context, method command.Method, mutati
 	return c.retryWhileRefused(ctx, acquire, send)
 }
 
-func (c *loneCommit) newPrewriteSender(method command.Method) command.Sender[mvcc.Mutation] {
+func (c *loneCommit) newPrewriteSender(method command.Method, outage *outageWait) command.Sender[mvcc.Mutation] {
 	return command.Sender[mvcc.Mutation]{
 		Method: method, GetKey: commit.GetMutationKey, EarlierOutcomes: c.transaction.earlierOutcomes,
 		OnSend: func(store *routing.Store) { c.AddStores(uint64(store.ID)) },
@@ -185,8 +185,10 @@ func (c *loneCommit) newPrewriteSender(method command.Method) command.Sender[mvc
 			prewrite.Mutations = commit.AppendMutations(nil, mutations)
 			return &protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: prewrite}}
 		},
-		OnStall: func(region *routing.Region, mutations []mvcc.Mutation) error {
-			if stallTime, _ := c.stallTimes.LoadOrStore(region.ID, time.Now()); !c.isStaged && time.Since(stallTime.(time.Time)) >= timeouts.LockTTL {
+		OnStall: func(ctx context.Context, region *routing.Region, mutations []mvcc.Mutation) error {
+			if c.isStaged {
+				return outage.handleStall(ctx, region)
+			} else if stallTime, _ := c.stallTimes.LoadOrStore(region.ID, time.Now()); time.Since(stallTime.(time.Time)) >= timeouts.LockTTL {
 				return &commit.KeyFailure{Key: mutations[0].Key, Status: mvcc.StatusUnavailable, Region: region}
 			}
 			return nil

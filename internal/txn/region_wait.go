@@ -13,6 +13,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/timeouts"
+	"tessel/internal/txn/batch"
 	"tessel/internal/txn/commit"
 )
 
@@ -39,12 +40,19 @@ func (s *unavailableRegionSet) add(startKey keys.Key) (remove func()) {
 
 // findWrittenRegion returns a region of the set that has one of the sorted mutations, or nil.
 func (s *unavailableRegionSet) findWrittenRegion(router *routing.Router, mutations []mvcc.Mutation) *routing.Region {
+	return s.findRegion(router, func(span keys.Span) bool {
+		return commit.SearchMutations(mutations, span.Start) < commit.SearchMutations(mutations, span.End)
+	})
+}
+
+// findRegion returns a region of the set whose span matches, or nil.
+func (s *unavailableRegionSet) findRegion(router *routing.Router, isMatch func(keys.Span) bool) *routing.Region {
 	if s.count.Load() == 0 {
 		return nil
 	}
 	for startKey := range s.startKeys.Range {
 		region := router.Snapshot().Find(keys.Key(startKey.(string)))
-		if region != nil && commit.SearchMutations(mutations, region.Span.Start) < commit.SearchMutations(mutations, region.Span.End) {
+		if region != nil && isMatch(region.Span) {
 			return region
 		}
 	}
@@ -71,7 +79,7 @@ func (t *Transaction) repeatUntilAnswered(
 			if deadline.IsZero() {
 				deadline = time.Now().Add(timeouts.RegionUnavailableTimeout)
 			}
-			if err := c.waitForLeader(ctx, unavailable.Span.Start, deadline); err != nil {
+			if err := t.waitForLeader(ctx, unavailable.Span.Start, deadline); err != nil {
 				return 0, err
 			}
 			unavailable = nil
@@ -95,8 +103,45 @@ func (t *Transaction) repeatUntilAnswered(
 	}
 }
 
+// WaitForWrittenRegion waits for a leader if other writers have found a region of the buffered writes unavailable.
+// It fails like a commit to that region.
+func (t *Transaction) WaitForWrittenRegion(ctx context.Context) (hasWaited bool, err error) {
+	region := t.client.unavailableRegions.findRegion(t.client.router, func(span keys.Span) bool {
+		return span.ContainsKey(t.buffer.findKeyAtOrAfter(span.Start))
+	})
+	if region == nil {
+		return false, nil
+	}
+	return true, t.waitForLeader(ctx, region.Span.Start, time.Now().Add(timeouts.RegionUnavailableTimeout))
+}
+
+// outageWait pauses one prewrite of a stagedCommit, which has no second attempt, while one of its regions lacks a majority.
+// Its repetitions would only load the remaining store, and keep credits that the other regions of that store need.
+type outageWait struct {
+	transaction *Transaction
+	credits     *batch.Credits
+	// stallTimes maps the protocol.RegionID of each region that has failed the prewrite to the time.Time of its first failure.
+	stallTimes sync.Map
+	hasWaited  atomic.Bool
+}
+
+// handleStall is safe for concurrent use.
+func (w *outageWait) handleStall(ctx context.Context, region *routing.Region) error {
+	stallTime, _ := w.stallTimes.LoadOrStore(region.ID, time.Now())
+	if w.transaction.client.router.HasHealthyMajority(region) {
+		return nil
+	}
+	w.credits.Release()
+	w.hasWaited.Store(true)
+	return w.transaction.waitForLeader(ctx, region.Span.Start, stallTime.(time.Time).Add(timeouts.RegionUnavailableTimeout))
+}
+
 // waitForLeader fails with a *routing.UnavailableError if the region of startKey has no leader until deadline or the end of ctx.
-func (c *Client) waitForLeader(ctx context.Context, startKey keys.Key, deadline time.Time) error {
+func (t *Transaction) waitForLeader(ctx context.Context, startKey keys.Key, deadline time.Time) error {
+	if t.OnUnavailableRegion != nil {
+		t.OnUnavailableRegion()
+	}
+	c := t.client
 	waitCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	for {

@@ -231,8 +231,11 @@ func stageItems[Item any](
 	acquire := func() (*batch.Credits, error) {
 		return c.transaction.client.lanes.bulk.Acquire(ctx, time.Now(), iterateSizes(items, getKey, getValueSize))
 	}
-	send := func(credits *batch.Credits) error {
-		return sendWithCredits(ctx, c.Coordinator.Commands, sender, items, credits)
+	send := func(outage *outageWait) error {
+		sender.OnStall = func(ctx context.Context, region *routing.Region, _ []Item) error {
+			return outage.handleStall(ctx, region)
+		}
+		return sendWithCredits(ctx, c.Coordinator.Commands, sender, items, outage.credits)
 	}
 	return c.retryWhileRefused(ctx, acquire, send, mvcc.StatusLocked, mvcc.StatusRowLocked, mvcc.StatusOutOfMemory)
 }

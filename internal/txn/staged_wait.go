@@ -49,9 +49,9 @@ func (c *loneCommit) waitForRefusedKey(ctx context.Context, key keys.Key) error 
 
 // retryWhileRefused repeats send while it fails with one of statuses, for up to timeouts.ConflictRetryTimeout. It queues for a row lock
 // that refuses it. That counts toward the timeout only during the commit, because no search for deadlocks sees who waits for a prewrite.
-// The waits of acquire, which precedes each send, never count.
+// The waits of acquire, which precedes each send, never count, and the timeout restarts after an outage.
 func (c *loneCommit) retryWhileRefused(
-	ctx context.Context, acquire func() (*batch.Credits, error), send func(*batch.Credits) error, statuses ...mvcc.Status,
+	ctx context.Context, acquire func() (*batch.Credits, error), send func(*outageWait) error, statuses ...mvcc.Status,
 ) error {
 	deadline, isCommitting := time.Now().Add(timeouts.ConflictRetryTimeout), c.mutations != nil
 	for delay := time.Duration(0); ; {
@@ -60,7 +60,10 @@ func (c *loneCommit) retryWhileRefused(
 		if deadline = deadline.Add(time.Since(queueTime)); err != nil {
 			return err
 		}
-		err = send(credits)
+		outage := &outageWait{transaction: c.transaction, credits: credits}
+		if err = send(outage); outage.hasWaited.Load() {
+			deadline = time.Now().Add(timeouts.ConflictRetryTimeout)
+		}
 		failure, isFailure := errors.AsType[*commit.KeyFailure](err)
 		if !isFailure || !slices.Contains(statuses, failure.Status) || time.Now().After(deadline) {
 			return err

@@ -44,6 +44,8 @@ type Transaction struct {
 	// AfterPrewrite, if not nil, runs once all locks are in place, before the commit timestamp is
 	// requested. An error rolls the transaction back. Such a transaction never joins a batch.
 	AfterPrewrite func(context.Context) error
+	// OnUnavailableRegion, if not nil, runs whenever a write waits for a region without a leader. Its calls may be concurrent.
+	OnUnavailableRegion func()
 	// HasLowestKeyAsPrimary keeps the outcome in the region of the lowest written key, whose readers then depend on no other.
 	HasLowestKeyAsPrimary bool
 

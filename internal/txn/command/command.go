@@ -45,7 +45,7 @@ type Sender[Item any] struct {
 	OnSend func(*routing.Store)
 	// OnStall, if not nil, receives each region whose command has failed without bringing a newer route, concurrently.
 	// Its error ends the sending.
-	OnStall func(region *routing.Region, items []Item) error
+	OnStall func(ctx context.Context, region *routing.Region, items []Item) error
 }
 
 // Send returns once each of items has a result.
@@ -88,7 +88,7 @@ func (s Sender[Item]) sendBatch(ctx context.Context, client *Client, batch routi
 		client.RequestSeconds.Observe(time.Since(start).Seconds())
 	}
 	if _, isStoreError := errors.AsType[*routing.StoreError](err); isStoreError {
-		return nil, cmp.Or(s.reportStalls(client, groups), err)
+		return nil, cmp.Or(s.reportStalls(ctx, client, groups), err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -114,13 +114,13 @@ func (s Sender[Item]) sendBatch(ctx context.Context, client *Client, batch routi
 		}
 	}
 	// Not before Accept: a store that fails one prewrite of a request rejects the others, which is no stall.
-	return rejected, s.reportStalls(client, rejectedGroups)
+	return rejected, s.reportStalls(ctx, client, rejectedGroups)
 }
 
-func (s Sender[Item]) reportStalls(client *Client, groups []routing.RegionItems[Item]) (err error) {
+func (s Sender[Item]) reportStalls(ctx context.Context, client *Client, groups []routing.RegionItems[Item]) (err error) {
 	for i := 0; i < len(groups) && s.OnStall != nil && err == nil; i++ {
 		if region := groups[i].Region; client.Router.Snapshot().Find(region.Span.Start) == region {
-			err = s.OnStall(region, groups[i].Items)
+			err = s.OnStall(ctx, region, groups[i].Items)
 		}
 	}
 	return err

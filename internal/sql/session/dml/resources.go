@@ -18,12 +18,15 @@ type Resources struct {
 	ctx                  context.Context
 	initialSize          int64
 	isAdmitted, isStream bool
+	// endAdmission is writes.EndReservation, which would otherwise be allocated for each transaction.
+	endAdmission func()
 }
 
 // Initialize precedes the first use. throttle may be nil.
 func (r *Resources) Initialize(pool *admission.MemoryPool, throttle *admission.Throttle) {
 	r.writes.Pool, r.reads.Pool, r.processors.Throttle = pool, pool, throttle
 	r.prefetched.Pool, r.prefetched.Limit = pool, MaxPrefetchedBytes
+	r.endAdmission = r.writes.EndReservation
 }
 
 // BeginStatement lets the next statement wait for an admission if it writes much, unless it isAdmitted.
@@ -44,6 +47,8 @@ func (r *Resources) EndStatements() {
 // NewBuffer returns a buffer that charges resources until it is closed.
 func NewBuffer(transaction *txn.Transaction, resources *Resources) Buffer {
 	transaction.ReadMemory, transaction.LocksRows = &resources.reads, true
+	// The writes stay charged, but do not grow during that wait. The admission would delay the large statements of all other regions.
+	transaction.OnUnavailableRegion = resources.endAdmission
 	return Buffer{Transaction: transaction, resources: resources}
 }
 
@@ -55,15 +60,27 @@ func (b *Buffer) chargeMemory(heldBytes int) error {
 	}
 	size := int64(b.Transaction.EstimateMemory() + heldBytes)
 	if !r.isAdmitted && r.writes.Pool.NeedsAdmission(size-r.initialSize) {
-		r.isAdmitted = true
+		if err := b.waitForAdmission(); err != nil {
+			return err
+		}
+	}
+	r.processors.Yield(r.ctx)
+	return r.writes.Resize(size)
+}
+
+// waitForAdmission fails only if the transaction has written to an unavailable region. Such statements wait before they
+// grow, because they would all be admitted in turn and fill the pool.
+func (b *Buffer) waitForAdmission() (err error) {
+	r := b.resources
+	r.isAdmitted = true
+	for hasWaited := true; hasWaited && err == nil; hasWaited, err = b.Transaction.WaitForWrittenRegion(r.ctx) {
 		r.writes.EndReservation()
 		demand := r.writes.Pool.NewAdmission(0, b.Transaction.ReadTS().Time())
 		demand.IsStream = r.isStream
 		// After a stall, the statement gets what the pool still has.
 		_ = r.writes.Reserve(r.ctx, demand)
 	}
-	r.processors.Yield(r.ctx)
-	return r.writes.Resize(size)
+	return err
 }
 
 // releaseReads drops the rows that were read ahead, unless they are few enough to keep for later statements.

@@ -8,6 +8,7 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/rowcodec"
+	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 	"tessel/internal/types"
 )
@@ -45,7 +46,9 @@ func (w *Writer) stageIfLarge(ctx context.Context) (err error) {
 	}
 	if sizeBytes >= w.StagingThreshold && sizeBytes-w.initialBytes >= w.StagingThreshold/minStagedFraction {
 		// The admission comes first, because the staging adapts to what the pool then has. chargeStaging reports a refusal.
-		_ = w.Buffer.chargeMemory(admission.MaxUnadmittedSize)
+		if err := w.Buffer.chargeMemory(admission.MaxUnadmittedSize); err != nil && sqlerror.GetCode(err) != sqlerror.OutOfMemory {
+			return err
+		}
 		w.staging, err = w.Buffer.Transaction.BeginStaging(ctx, w.Buffer.getStagingMemory())
 		if w.hasStaged = err == nil; w.hasStaged {
 			err = w.chargeStaging()
