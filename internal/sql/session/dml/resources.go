@@ -68,6 +68,13 @@ func (b *Buffer) chargeMemory(heldBytes int) error {
 	return r.writes.Resize(size)
 }
 
+// reduceCharge is chargeMemory without growth. It follows the end of a staging, because the transaction may stay open without a further row.
+func (b *Buffer) reduceCharge(heldBytes int) {
+	if r := b.resources; r != nil {
+		_ = r.writes.Resize(min(int64(b.Transaction.EstimateMemory()+heldBytes), r.writes.GetUsed())) // Only growth fails.
+	}
+}
+
 // waitForAdmission fails only if the transaction has written to an unavailable region. Such statements wait before they
 // grow, because they would all be admitted in turn and fill the pool.
 func (b *Buffer) waitForAdmission() (err error) {

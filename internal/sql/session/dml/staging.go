@@ -134,9 +134,12 @@ func (w *Writer) FinishStaging() error {
 
 // Close must end a statement that has a StagingThreshold, also after an error.
 func (w *Writer) Close() {
+	if w.IsStaging() {
+		defer w.Buffer.reduceCharge(w.deferredBytes)
+	}
 	if w.staging != nil {
 		w.staging.Cancel()
-		w.staging = nil
+		w.staging, w.stagingBytes = nil, 0
 	}
 	if w.changes != nil {
 		w.changes.file.Close()
