@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/knownbug"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/testcluster"
@@ -36,9 +37,18 @@ func (c throttledConn) Read(buffer []byte) (int, error) {
 
 // K1284: the leader's early reports released the credits, so the follower's queue grew until the members timed out and were sent again.
 func TestSlowQuorumCausesNoRepeatedPrewrites(t *testing.T) {
-	for name, byteDuration := range map[string]time.Duration{"slow follower": 10 * time.Microsecond, "first window outlasts the timeout": 25 * time.Microsecond} {
+	const belowSmallestWindow = "smallest window outlasts the timeout"
+	for name, byteDuration := range map[string]time.Duration{
+		"slow follower": 10 * time.Microsecond, "first window outlasts the timeout": 25 * time.Microsecond,
+		// K1287: each repetition of the first window had its full size, so none was answered in time.
+		"first answer follows the timeout": 80 * time.Microsecond, belowSmallestWindow: 400 * time.Microsecond,
+	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			if name != belowSmallestWindow {
+				t.Parallel()
+			} else if knownbug.ExpectFailure(t, "K1287", "is unavailable") {
+				return
+			}
 			var throttledName atomic.Pointer[string]
 			options := testcluster.Options{WrapConn: func(conn net.Conn) net.Conn { return throttledConn{conn, &throttledName, byteDuration} }}
 			txntest.Run(t, options, func(f *txntest.Fixture) {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/keys"
+	"tessel/internal/knownbug"
 	"tessel/internal/protocol"
 )
 
@@ -122,6 +123,29 @@ func TestSlowTriplesShedRegionsUntilNoneIsSaturated(t *testing.T) {
 	for _, placed := range m.regions {
 		require.True(t, isInOneCopyset(placed.stores))
 	}
+}
+
+func TestTripleWithoutHotRegionsLeavesSaturationWithinSeconds(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K622", "busy share after 20 s") {
+		return
+	}
+	const slowdown = 2.5
+	m, slowdowns := newUnevenModel(t, 90, 15_000, 40_000)
+	for known := range slowdowns {
+		slowdowns[known] = 1
+	}
+	m.runUnevenPayments(10 * time.Second)
+	coldest := slices.MinFunc(m.listMachines(), func(a, b *machine) int { return cmp.Compare(m.busySeconds[a], m.busySeconds[b]) })
+	for _, member := range m.stores {
+		if member.machine == coldest {
+			for _, partner := range member.copyset.stores {
+				slowdowns[partner.machine] = slowdown
+			}
+		}
+	}
+	require.Greater(t, m.runUnevenPayments(5*time.Second), 1.0, "the slowdown must saturate a machine")
+	m.runUnevenPayments(15 * time.Second)
+	require.Less(t, m.runUnevenPayments(5*time.Second), 1.0, "busy share after 20 s")
 }
 
 // runEvenLoad reports regionLoad for each region, and returns the number of operators of each purpose. The machines of slow

@@ -229,6 +229,16 @@ func (g *grant) recordAnswer(pendingRowCredits int, storeLatency time.Duration, 
 	g.countHeldCredits(1)
 }
 
+// recordTimeout takes the age of g, which may be nil, as a lower bound of the latency, unless the store has answered it or a later grant.
+// Otherwise a minimum window that outlasts the timeout would be repeated at its full size, and never be answered.
+func (t *creditTable) recordTimeout(g *grant, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if g != nil && g.time.After(g.store.answeredTime) {
+		g.store.latency = max(g.store.latency, now.Sub(g.time))
+	}
+}
+
 // getProgressDeadline is that of the store of g, or zero for nil.
 func (t *creditTable) getProgressDeadline(g *grant) time.Time {
 	if g == nil {

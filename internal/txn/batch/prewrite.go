@@ -177,7 +177,11 @@ func (b *batch) failSilentShares(now time.Time) (deadline time.Time) {
 		if progressDeadline.After(now) && progressDeadline.Before(deadline) {
 			deadline = progressDeadline
 		}
-		return isLast || !progressDeadline.After(now)
+		hasTimedOut := isLast || !progressDeadline.After(now)
+		if hasTimedOut {
+			b.queue.credits.recordTimeout(b.grants[late.Store.ID], now)
+		}
+		return hasTimedOut
 	})
 	return deadline
 }

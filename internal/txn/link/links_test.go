@@ -43,6 +43,8 @@ type fixture struct {
 	lastResultTime atomic.Pointer[time.Time]
 	// isAligned is that of the batches that prewrite sends.
 	isAligned bool
+	// chargeRequest, if not nil, precedes each response of acceptingStore.
+	chargeRequest func(context.Context)
 }
 
 // runOnLinks makes the cluster a large one if it has any owners.
@@ -53,7 +55,10 @@ func runOnLinks(t *testing.T, owners []*protocol.Node, test func(*fixture)) {
 		for id := uint64(acceptingStore); id <= silentStore; id++ {
 			host := fmt.Sprint("store-", id)
 			directory.Nodes = append(directory.Nodes, &protocol.Node{NodeId: id, Name: host, Address: host + ":1", IsLive: true})
-			protocol.StoreWriteBatches.Handle(f.mock.StartServer(t, host), f.newStoreHandler(id))
+			store := f.mock.StartServer(t, host)
+			if protocol.StoreWriteBatches.Handle(store, f.newStoreHandler(id)); id == acceptingStore {
+				protocol.PingStore.Handle(store, answerPing)
+			}
 		}
 		protocol.WatchNodes.Handle(f.mock.Server, func(ctx context.Context, request *protocol.WatchNodesRequest) (*protocol.WatchNodesResponse, error) {
 			if request.KnownVersion > 0 {
@@ -82,12 +87,18 @@ func runOnLinks(t *testing.T, owners []*protocol.Node, test func(*fixture)) {
 	})
 }
 
+func answerPing(context.Context, *protocol.PingStoreRequest) (*protocol.PingStoreResponse, error) {
+	return &protocol.PingStoreResponse{}, nil
+}
+
 func (f *fixture) newStoreHandler(id uint64) func(context.Context, *protocol.BatchWrites) (*protocol.BatchResults, error) {
 	return func(ctx context.Context, request *protocol.BatchWrites) (*protocol.BatchResults, error) {
 		response, status := &protocol.BatchResults{}, mvcc.StatusOK
 		switch id {
 		case acceptingStore:
-			f.requests <- request.CloneVT()
+			if f.requests <- request.CloneVT(); f.chargeRequest != nil {
+				f.chargeRequest(ctx)
+			}
 		case refusingStore:
 			status = mvcc.StatusDiskFull
 		default:
@@ -250,9 +261,7 @@ func (f *fixture) serveOwners(handle func(ctx context.Context, isOwner bool, bat
 	ownerID := f.router.GetStore(acceptingStore).FindOwner().ID
 	for _, id := range []protocol.NodeID{11, 12} {
 		owner := f.mock.StartServer(f.t, fmt.Sprint("owner-", id))
-		protocol.PingStore.Handle(owner, func(context.Context, *protocol.PingStoreRequest) (*protocol.PingStoreResponse, error) {
-			return &protocol.PingStoreResponse{}, nil
-		})
+		protocol.PingStore.Handle(owner, answerPing)
 		protocol.OwnerForwardBatch.Handle(owner, func(ctx context.Context, batch *protocol.ForwardedBatch) (*protocol.BatchResults, error) {
 			return handle(ctx, id == ownerID, batch)
 		})
