@@ -57,6 +57,7 @@ func (m *PeerHeartbeat) CloneVT() *PeerHeartbeat {
 	r.IsUsable = m.IsUsable
 	r.ExpectsHeartbeats = m.ExpectsHeartbeats
 	r.IsDiskSlow = m.IsDiskSlow
+	r.WasLastSyncLong = m.WasLastSyncLong
 	r.SendTime = m.SendTime
 	r.ClockOffset = m.ClockOffset
 	r.Latency = m.Latency
@@ -666,6 +667,18 @@ func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WasLastSyncLong {
+		i--
+		if m.WasLastSyncLong {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.DiskSpace != nil {
 		size, err := m.DiskSpace.MarshalToSizedBufferVT(dAtA[:i])
@@ -2328,6 +2341,9 @@ func (m *PeerHeartbeat) SizeVT() (n int) {
 		l = m.DiskSpace.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WasLastSyncLong {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3416,6 +3432,26 @@ func (m *PeerHeartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasLastSyncLong", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasLastSyncLong = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

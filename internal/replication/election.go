@@ -50,11 +50,11 @@ func (r *Replica) isDiskStragglerLocked(p *peer) bool {
 	return r.host.isDiskSlow(p) && r.hasResponsiveQuorumLocked(nil)
 }
 
-// hasResponsiveQuorumLocked leaves out excluded, which may be nil.
+// hasResponsiveQuorumLocked leaves out excluded, which may be nil, and the members whose last sync was long.
 func (r *Replica) hasResponsiveQuorumLocked(excluded *member) bool {
 	var responsive quorum.MemberSet
 	for _, m := range r.members {
-		if m != excluded && r.host.isResponsive(m.peer) {
+		if m != excluded && r.host.isResponsive(m.peer) && !r.host.wasLastSyncLong(m.peer) {
 			responsive |= m.bit
 		}
 	}

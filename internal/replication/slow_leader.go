@@ -1,6 +1,10 @@
 package replication
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // A leader whose disk is slow is replaced only in the regions that have work. A transaction may need several of them in
 // turn, so no step of that replacement waits for a tick.
@@ -8,6 +12,18 @@ import "go.etcd.io/raft/v3/raftpb"
 // maxTrustedSyncTicks is the age of a follower's own sync up to which it acts on a slowLeader notice at once. When all disks stall
 // together, the leader may know of its own a tick before the followers know of theirs.
 const maxTrustedSyncTicks = 1
+
+// longSyncDuration is the duration of a completed sync from which a node is no better leader than one whose sync is overdue. Equally slow
+// disks are overdue at different times, each at the end of a sync. A sync that waits for another write of the engine takes twice as long.
+const longSyncDuration = slowSyncTicks * tickInterval / 2
+
+// wasLastSyncLong reports whether the last completed sync of p, or of this node if p is nil, took longSyncDuration.
+func (h *Host) wasLastSyncLong(p *peer) bool {
+	if p == nil {
+		return time.Duration(h.logWriter.lastSyncDuration.Load()) >= longSyncDuration
+	}
+	return p.liveness.wasLastSyncLong.Load()
+}
 
 // requestSuccessorLocked tells the followers, at most once a tick, that this leader has work and a slow disk.
 func (r *Replica) requestSuccessorLocked(output *dispatcher) {

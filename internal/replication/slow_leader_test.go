@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,5 +33,34 @@ func TestSlowLeaderEndsProposalsWithinATickOfNoticing(t *testing.T) {
 		_, err := c.tryIncrement(0, makeKey(0), 0)
 		require.ErrorIs(t, err, ErrOutcomeUnknown)
 		require.Less(t, time.Since(start), (slowSyncTicks+1)*tickInterval+tickInterval/2)
+	})
+}
+
+// K1471: each leader in turn was the only node with an overdue sync, and yielded to one whose disk was as slow.
+func TestEquallySlowDisksChangeNoLeader(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		const syncDuration, cycleLength = 350 * time.Millisecond, 3
+		c.increment(makeKey(0))
+		_, before := c.waitForLeader(makeKey(0))
+		for index, node := range c.nodes {
+			var syncCount atomic.Int64
+			node.beforeSync.Store(new(func() {
+				// Some syncs wait for another write of the engine.
+				if count := int(syncCount.Add(1)); count >= cycleLength && count%cycleLength == index%cycleLength {
+					time.Sleep(syncDuration)
+				}
+				time.Sleep(syncDuration)
+			}))
+			defer node.beforeSync.Store(nil)
+		}
+		for range 20 {
+			_, err := c.tryIncrement(0, makeKey(0), 0)
+			require.NoError(t, err)
+		}
+		_, after := c.waitForLeader(makeKey(0))
+		require.Equal(t, before.Term, after.Term)
+
+		c.stallDisk(0)
+		c.waitUntil("a follower replaces the stalled leader", func() bool { return c.countLeaders(1, 2) > 0 })
 	})
 }
