@@ -9,8 +9,9 @@ import (
 )
 
 // A gateway that cannot reach the oracle reports an unknown outcome once its commit's limit is timeouts.MetaUnavailableTimeout old, and takes
-// that limit as passed. It is not if the meta group returns with clocks that lag by most of that time. So a node that finds that the
-// oracle has lost time uses no timestamp until each earlier limit has passed.
+// that limit as passed. It is not if the meta group returns with clocks that lag by most of that time. So a gateway that finds that the
+// oracle has lost time uses no timestamp until each earlier limit has passed. A store is exempt: its timestamps begin no client's read, and
+// may be minutes apart, over which an oracle that is ahead of its wall clock loses as much.
 
 const (
 	// minLostTime is less than half of the lag that leaves such a limit ahead, which two outages may share.

@@ -262,7 +262,7 @@ func (c *Client) sendTimestampBatches(requester *timestampRequester) {
 		batch, spareCount := c.timestamps.takePendingBatch()
 		requestTime := time.Now()
 		response, err := requester.request(batch.count+spareCount, batch.creationTime)
-		for err == nil && !c.timestamps.lostTime.accept(protocol.Timestamp(response.FirstTimestamp), time.Now()) {
+		for err == nil && !c.isStore && !c.timestamps.lostTime.accept(protocol.Timestamp(response.FirstTimestamp), time.Now()) {
 			timeutil.Sleep(c.ctx, lostTimePollInterval)
 			requestTime = time.Now()
 			response, err = requester.request(batch.count+spareCount, requestTime)
