@@ -29,7 +29,7 @@ and each move rolled back all open batches. Three quarters of the rows were wast
 
 - Windows for each set of replicas would spare the other regions of a leader whose followers differ. Their minimums would add up at an overloaded leader, so a second level is needed. Among copysets of three they equal the store's.
 - Before its first late answer, a queue looks like a stall, so the first window may be sent twice.
-- With a link so slow that the first window took 10 s, the regions lost their leaders, and 3,700 rows were sent for 625. The first window is the minimum, which no answer has shrunk yet.
+- With a link so slow that the first window took 10 s, 3,700 rows were sent for 625. The first window is the minimum, which no answer has shrunk yet. A timeout [now shrinks it](bugs/K1287.md).
 
 ## On real processes
 

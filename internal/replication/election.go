@@ -192,6 +192,9 @@ func (r *Replica) acceptVoteRequestLocked(request *raftpb.Message, candidate *me
 			return false
 		} else if request.GetTerm() <= r.term {
 			return true // Raft rejects it, and so tells the candidate the current term.
+		} else if r.host.logWriter.isStalled(r.host.getTick()) {
+			// The vote could not be synced. The grant would only let the two other voters campaign in the same term.
+			return false
 		} else if !r.yieldToCandidateLocked(candidate, position, request.GetTerm(), output) {
 			return false
 		}

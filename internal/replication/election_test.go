@@ -107,3 +107,25 @@ func TestDeposedLeaderVotesForMemberThatItDoesNotKnow(t *testing.T) {
 		c.waitUntil("node 3 leads", func() bool { return c.countLeaders(3) == 1 })
 	})
 }
+
+// K1473: with its grants, the other two voters became candidates in the same terms whenever their vote requests waited for a sync.
+func TestReplicaWithStalledDiskGrantsNoPreVote(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.increment(makeKey(0))
+		c.waitUntilIdle()
+		r, output := c.getHost(1).GetReplica(firstRegionID), dispatcher{host: c.getHost(1)}
+		acceptsPreVote := func() bool {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.forgetLeaderLocked()
+			candidate, last := r.findMemberOnPeer(r.host.peers.getPeer(c.nodes[2].id)), r.log.GetLastPosition()
+			request := r.newLocalMessage(raftpb.MsgPreVote, candidate.replicaID, r.term+1)
+			request.LogTerm, request.Index = &last.Term, &last.Index
+			return r.acceptVoteRequestLocked(request, candidate, &output)
+		}
+		require.True(t, acceptsPreVote())
+		c.stallDisk(1)
+		time.Sleep((diskProbeTicks + diskStallTicks + 2) * tickInterval)
+		require.False(t, acceptsPreVote())
+	})
+}

@@ -20,4 +20,4 @@ Status: partly fixed
   A triple gets one substitute, its leaders gather at once, and load moves while the zone is absent. At half of the capacity, no transfer then failed in a loss of 90 s or in a repair.
 - **Cost:** 99% of the regions were rebuilt after 330 s under load, where 0.5.1 had 96% after 140 s. A substitute holds twice its share of the data.
 - **Still open:** Scans take four to ten times as long for 10 to 20 s at the loss and the return. The target is three times. The full load of 200,000 transfers/s was not run again.
-- **Test:** `zone_outage_test.go` and `TestLoadLeavesSlowMachinesWhileAZoneIsAbsent` in `internal/meta/placement`. The latency has no test.
+- **Test:** `zone_outage_test.go` and `TestLoadLeavesSlowMachinesWhileAZoneIsAbsent` in `internal/meta/placement`. `TestScansTakeAtMostThreeTimesAsLongAtTheLossOfAZone` in `internal/integration/recovery` is an expected failure for the moment of the loss of a zone with the meta leader. With only a store lost, that test met the target in most runs. The following seconds and the return have none, because virtual time has no cost of CPU.
