@@ -9,6 +9,8 @@ Status: partly fixed
 - **Cost:** Other references to a staged key wait for the transaction. That starts at half of the memory at which the statement used to fail. At first, references after a staged change of their parent locked `FOR SHARE`, which caused [K1385](K1385.md). A row that a large upsert affects twice is found at its end.
 - **Measured:** With 2 million rows and a gateway of 1 GiB, release 0.5.1 failed with 53200 in each of four statements: the insert of children with distinct keys, a `WITH` that moves the parents to an archive, an upsert and an update of the parents.
   They now took 55, 212 (with the cascade), 108 and 21 s, in one run on a machine with a load average of 130.
-- **Still open:** The keys of `ON UPDATE CASCADE`, which need one query. References to a parent that the same transaction has altered. A table that several parts of a `WITH` change, and changes beside a `FOR UPDATE` portal: both need to know which statement has staged a row, which the stores do not report. Writes after a new unique index in the transaction. None of these was attempted.
+- **Still open:** The keys of `ON UPDATE CASCADE`, which need one query. References to a parent that the same transaction has altered. A table that several parts of a `WITH` change, and changes beside a `FOR UPDATE` portal: both need to know which statement has staged a row, which the stores do not report. Writes after a new unique index in the transaction.
+- **Failed attempt:** Spilling the keys of `ON UPDATE CASCADE`, and running the action for one part of them at a time, makes the expected failure pass, but gives wrong rows: after `SET id = id + 1`, a later part moves the children of an earlier one again.
+  `TestStagedChangesWithForeignKeysEqualBufferedOnes` shows that. A fix needs one query that joins the spilled keys. The other cases were not attempted.
 - **Test:** `TestStagedChangesWithForeignKeysEqualBufferedOnes`, `TestLargeStatementsKeepFewRowLocks` and the expected failure `TestCascadedUpdateTakesAnyNumberOfKeys` in `internal/integration/queries`, and `TestForeignKeyLeavesNoOrphanAfterLostLocksOfStagedChanges` in `internal/integration/isolation`.
   The existing tests of foreign keys and of `WITH`, with their comparison to PostgreSQL, passed in a build that staged every change and reference.
