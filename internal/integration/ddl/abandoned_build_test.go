@@ -16,7 +16,7 @@ import (
 )
 
 func TestBuildOfACrashedGatewayRestrictsNoWrite(t *testing.T) {
-	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.Layouts, func(t *testing.T, f harness.Fixture) {
 		waitForBuild := f.First.SendAndSleep("ALTER TABLE accounts ADD "+slowCheck, time.Second)
 		f.Crash("gateway-1")
 		require.Error(t, waitForBuild())
@@ -26,7 +26,7 @@ func TestBuildOfACrashedGatewayRestrictsNoWrite(t *testing.T) {
 }
 
 func TestLongBuildDoesNotCountAsAbandoned(t *testing.T) {
-	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.StoredLayouts, func(_ *testing.T, f harness.Fixture) {
 		f.First.Run("ALTER TABLE accounts ADD CHECK (CASE WHEN id = 1 THEN pg_sleep(60)::text = '' END)")
 		f.Second.RequireResult("SELECT convalidated FROM pg_constraint WHERE contype = 'c'", "t")
 	})

@@ -38,7 +38,7 @@ func TestWriterWaitsForABuildBesideAnotherChange(t *testing.T) {
 }
 
 func TestLoneBuildBlocksNoWriter(t *testing.T) {
-	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.StoredLayouts, func(t *testing.T, f harness.Fixture) {
 		waitForBuild := f.First.SendAndSleep("ALTER TABLE accounts ADD CONSTRAINT by_balance UNIQUE (balance, id), ADD "+slowCheck, time.Second)
 		f.Second.Run("SET statement_timeout = '100ms'")
 		f.Second.Run("INSERT INTO accounts (id, balance) VALUES (4, 4); UPDATE accounts SET balance = balance + 1 WHERE id = 3")

@@ -13,7 +13,7 @@ import (
 )
 
 func TestSchemaChangeIsVisibleAtOnceOnAnotherGateway(t *testing.T) {
-	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.TopLayouts, func(t *testing.T, f harness.Fixture) {
 		readAccount := func() ([]any, error) {
 			rows, _ := f.Second.Query(t.Context(), "SELECT * FROM accounts WHERE id = $1", 1)
 			return pgx.CollectOneRow(rows, pgx.CollectableRow.Values)
@@ -35,7 +35,7 @@ func TestSchemaChangeIsVisibleAtOnceOnAnotherGateway(t *testing.T) {
 }
 
 func TestOlderSnapshotSeesItsOwnSchema(t *testing.T) {
-	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.Layouts, func(_ *testing.T, f harness.Fixture) {
 		createdTS := f.First.Run("SHOW tessel.last_commit_timestamp")
 		f.First.Run("DROP TABLE accounts; CREATE TABLE accounts (name text); CREATE TABLE later (id int)")
 		f.Second.RequireResult("SELECT count(*) FROM accounts", "0")
@@ -47,7 +47,7 @@ func TestOlderSnapshotSeesItsOwnSchema(t *testing.T) {
 }
 
 func TestWriterNoticesConcurrentSchemaChange(t *testing.T) {
-	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.Layouts, func(_ *testing.T, f harness.Fixture) {
 		f.First.Run("BEGIN; INSERT INTO accounts VALUES (4, 4)")
 		f.Second.Run("TRUNCATE accounts")
 		f.First.Run("COMMIT")

@@ -15,7 +15,7 @@ import (
 )
 
 func TestFailedBuildLeavesNothingOfItsTransaction(t *testing.T) {
-	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.StoredLayouts, func(_ *testing.T, f harness.Fixture) {
 		f.First.Run("CREATE ROLE reporting")
 		const describeAccounts = `SELECT relowner, relreplident, relacl, obj_description(oid, 'pg_class'), col_description(oid, 2), current_setting('TimeZone')
 			FROM pg_class WHERE relname = 'accounts'`
@@ -34,7 +34,7 @@ func TestFailedBuildLeavesNothingOfItsTransaction(t *testing.T) {
 }
 
 func TestAdvisoryLockOfATransactionOutlastsItsBuild(t *testing.T) {
-	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.StoredLayouts, func(t *testing.T, f harness.Fixture) {
 		waitForBuild := f.First.SendAndSleep("SELECT pg_advisory_xact_lock(1); ALTER TABLE accounts ADD "+slowCheck, time.Second)
 		f.Second.RequireResult(harness.CountUnfinished, "1")
 		f.Second.RequireResult("SELECT pg_try_advisory_xact_lock(1)", "f")
@@ -80,7 +80,7 @@ func TestResultOfACommitWithAForeignKeyIsItsOutcome(t *testing.T) {
 }
 
 func TestCommentOnANewIndexKeepsItsBuildOnline(t *testing.T) {
-	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.StoredLayouts, func(t *testing.T, f harness.Fixture) {
 		f.First.RequireError("CREATE UNIQUE INDEX by_balance ON accounts (balance); COMMENT ON INDEX by_balance IS 'undone'", sqlerror.UniqueViolation)
 		waitForBuild := f.First.SendAndSleep(
 			"CREATE INDEX by_balance ON accounts (balance); COMMENT ON INDEX by_balance IS 'kept'; ALTER TABLE accounts ADD "+slowCheck, time.Second)

@@ -72,7 +72,7 @@ func TestOnConflictSkipsNoRowForAnIndexWhoseBuildFails(t *testing.T) {
 }
 
 func TestColumnOfAFailingConstraintIsNeverVisible(t *testing.T) {
-	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.TopLayouts, func(t *testing.T, f harness.Fixture) {
 		waitForBuild := f.First.SendAndSleep("ALTER TABLE accounts ADD fee int DEFAULT 100 CHECK (pg_sleep(1)::text < '' OR fee < balance)", 500*time.Millisecond)
 		f.Second.RequireError("UPDATE accounts SET fee = 7 WHERE id = 1", sqlerror.UndefinedColumn)
 		require.Equal(t, sqlerror.CheckViolation, harness.GetCode(waitForBuild()))
@@ -96,7 +96,7 @@ func TestCreateIndexIfNotExistsReportsOnlyAValidIndex(t *testing.T) {
 }
 
 func TestBuildDoesNotPublishALaterCheckOfTheSameName(t *testing.T) {
-	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.StoredLayouts, func(t *testing.T, f harness.Fixture) {
 		const add = "ALTER TABLE accounts ADD CONSTRAINT positive CHECK (CASE WHEN id = 1 THEN pg_sleep(4)::text = '' ELSE balance > 0 END)"
 		waitForBuild := f.First.SendAndSleep(add, time.Second)
 		f.Second.Run("ALTER TABLE accounts DROP CONSTRAINT positive")

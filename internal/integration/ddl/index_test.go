@@ -243,7 +243,7 @@ func TestPausedGatewayDoesNotPublishWhatWasDropped(t *testing.T) {
 }
 
 func TestWriterOnAPausedGatewayObeysANewerIndex(t *testing.T) {
-	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.Layouts, func(_ *testing.T, f harness.Fixture) {
 		f.First.Run("BEGIN; INSERT INTO accounts VALUES (4, 7)")
 		f.Pause("gateway-1")
 		f.Second.Run("CREATE INDEX ON accounts (balance)")

@@ -48,7 +48,7 @@ func TestWriterThatHasSeenRowsCommitsAfterTheLockIsReleased(t *testing.T) {
 }
 
 func TestLockFollowsTheNameOfItsTable(t *testing.T) {
-	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.Layouts, func(t *testing.T, f harness.Fixture) {
 		third := harness.Client{Conn: f.Connect("gateway-1"), T: t}
 		f.First.Run("BEGIN; LOCK accounts; DROP TABLE accounts; CREATE TABLE accounts (id int)")
 		waitForLock := f.Second.SendAndSleep("BEGIN ISOLATION LEVEL REPEATABLE READ; LOCK accounts", time.Second)
@@ -81,7 +81,7 @@ func TestChangeThatWritesALockedTableWaits(t *testing.T) {
 }
 
 func TestStatementAfterAConcurrentChangeRerunsItsTransaction(t *testing.T) {
-	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.Layouts, func(_ *testing.T, f harness.Fixture) {
 		f.First.Run("BEGIN; CREATE TABLE debits (id int); INSERT INTO accounts VALUES (4, 4)")
 		f.Second.Run("TRUNCATE accounts")
 		f.First.RequireResult("INSERT INTO debits SELECT id FROM accounts RETURNING id; COMMIT", "4")
@@ -135,7 +135,7 @@ func TestStatementThatWaitsForARowOfAMigrationUsesTheNewSchema(t *testing.T) {
 }
 
 func TestLockTimeoutBoundsTheWaitsForATable(t *testing.T) {
-	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.Layouts, func(_ *testing.T, f harness.Fixture) {
 		f.First.Run("CREATE TABLE debits (id int)")
 		f.First.Run("BEGIN; LOCK accounts")
 		f.Second.Run("SET lock_timeout = '1s'")

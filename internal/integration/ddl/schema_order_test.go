@@ -173,7 +173,7 @@ func TestMigrationInOneQueryCommitsUnderLoad(t *testing.T) {
 }
 
 func TestReadBeforeAnAdditiveChangeDoesNotConflict(t *testing.T) {
-	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.TopLayouts, func(_ *testing.T, f harness.Fixture) {
 		f.First.Run("BEGIN; SELECT count(*) FROM accounts")
 		f.Second.Run("INSERT INTO accounts VALUES (4, 4)")
 		f.First.Run("ALTER TABLE accounts ADD note text DEFAULT 'none'; ALTER TABLE accounts ALTER balance DROP NOT NULL; COMMIT")
@@ -202,7 +202,7 @@ func TestChangeNoticesThatItsLockHasExpired(t *testing.T) {
 }
 
 func TestCommitChecksATableAfterNestedRollbacks(t *testing.T) {
-	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.TopLayouts, func(_ *testing.T, f harness.Fixture) {
 		for _, change := range []string{"CREATE INDEX ON accounts (balance)", "TRUNCATE accounts", "ALTER TABLE accounts ADD CHECK (balance > 0)"} {
 			f.First.Run(`BEGIN; INSERT INTO accounts VALUES (4, -5); SAVEPOINT a; ALTER TABLE accounts ADD memo text;
 				SAVEPOINT b; ROLLBACK TO b; ROLLBACK TO a`)
@@ -231,7 +231,7 @@ func TestMigrationByPrimaryKeyLosesNoWriteOfAnUnmatchedRow(t *testing.T) {
 }
 
 func TestFailedChangeDoesNotFailTheNextOne(t *testing.T) {
-	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.TopLayouts, func(_ *testing.T, f harness.Fixture) {
 		f.Second.Run("BEGIN; CREATE TABLE tiers (id int); SELECT 1")
 		f.First.RequireError("ALTER TABLE accounts ADD tier int DEFAULT 0 CHECK (tier > 0)", sqlerror.CheckViolation)
 		time.Sleep(25 * time.Second)
@@ -286,7 +286,7 @@ func TestWriterOfAnUnavailableRegionDoesNotOvertakeADrop(t *testing.T) {
 }
 
 func TestSlowWritersCommitBesideRepeatedChanges(t *testing.T) {
-	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.Layouts, func(t *testing.T, f harness.Fixture) {
 		for _, changes := range [][2]string{
 			{"ALTER TABLE accounts ALTER balance SET DEFAULT 1", "ALTER TABLE accounts ALTER balance DROP DEFAULT"},
 			{"CREATE INDEX by_balance ON accounts (balance)", "DROP INDEX by_balance"},

@@ -76,7 +76,7 @@ func TestAttributeNumbersOmitHiddenKey(t *testing.T) {
 }
 
 func TestDropOfAMissingObjectRemovesNoLaterAddition(t *testing.T) {
-	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+	harness.RunWithAccountLayouts(t, harness.TopLayouts, func(_ *testing.T, f harness.Fixture) {
 		for actions, expectedCode := range map[string]sqlerror.Code{
 			"DROP CONSTRAINT pair, ADD CONSTRAINT pair UNIQUE (id, balance)":              sqlerror.UndefinedObject,
 			"ADD fee int, DROP CONSTRAINT pair, ADD CONSTRAINT pair UNIQUE (id, balance)": sqlerror.UndefinedObject,

@@ -15,9 +15,11 @@ import (
 	"tessel/internal/testcluster"
 )
 
-const AccountsSchema = `
-	CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL);
-	INSERT INTO accounts VALUES (1, 100), (2, 100), (3, 100)`
+const (
+	accountColumns = "id bigint PRIMARY KEY, balance bigint NOT NULL"
+	insertAccounts = "INSERT INTO accounts VALUES (1, 100), (2, 100), (3, 100)"
+	AccountsSchema = "CREATE TABLE accounts (" + accountColumns + "); " + insertAccounts
+)
 
 // Client is a connection whose methods fail the test on an unexpected result.
 type Client struct {

@@ -3,6 +3,9 @@ package harness
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
+
+	"tessel/internal/testcluster"
 )
 
 // Layout is what the name of a test's table denotes.
@@ -17,8 +20,14 @@ const (
 	PartitionTable Layout = "partition"
 )
 
-// Layouts lists them all.
-var Layouts = []Layout{PlainTable, ParentTable, PartitionTable}
+var (
+	// Layouts lists them all.
+	Layouts = []Layout{PlainTable, ParentTable, PartitionTable}
+	// TopLayouts allow changes of columns.
+	TopLayouts = []Layout{PlainTable, ParentTable}
+	// StoredLayouts allow any unique key, and builds that block no writer.
+	StoredLayouts = []Layout{PlainTable, PartitionTable}
+)
 
 // FormatCreateTable returns the statements that create a table with the layout. keyName is an integer column of each of its unique keys.
 func (l Layout) FormatCreateTable(name, columns, keyName string) string {
@@ -40,5 +49,20 @@ func RunInEachLayout(t *testing.T, test func(*testing.T, Fixture, Layout)) {
 	t.Parallel()
 	for _, layout := range Layouts {
 		t.Run(string(layout), func(t *testing.T) { RunOnCluster(t, func(t *testing.T, f Fixture) { test(t, f, layout) }) })
+	}
+}
+
+// RunWithAccountLayouts is RunOnCluster once for each of layouts, which the table accounts then has.
+func RunWithAccountLayouts(t *testing.T, layouts []Layout, test func(*testing.T, Fixture)) {
+	t.Parallel()
+	for _, layout := range layouts {
+		t.Run(string(layout), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := StartFixture(t, testcluster.Options{MetaCount: 1})
+				f.First.Run(layout.FormatCreateTable("accounts", accountColumns, "id") + "; " + insertAccounts)
+				test(t, f)
+			})
+		})
 	}
 }

@@ -2,6 +2,8 @@ package isolation_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,5 +85,52 @@ func TestIncrementsBesideOtherPartsDoNotWaitForEachOther(t *testing.T) {
 		f.First.Run("BEGIN; " + credit)
 		require.Equal(t, "SELECT 1\n1", f.Second.Send(credit).GetResult())
 		f.First.RequireResult("COMMIT; "+harness.ReadBalance, "102")
+	})
+}
+
+func pickString(random *rand.Rand, choices ...string) string {
+	return choices[random.IntN(len(choices))]
+}
+
+// generateStatementByKey returns a statement that reads items in one part, and locks or writes one of its rows in another, where @ stands for the key column.
+func generateStatementByKey(random *rand.Rand) string {
+	condition := " WHERE @ = " + pickString(random, "1", "1", "2") + pickString(random, "", "", " AND amount >= 5", " AND amount = 1")
+	if random.IntN(3) == 0 {
+		return "WITH summary AS (SELECT sum(amount) FROM items) SELECT amount, " +
+			pickString(random, "(TABLE summary)", "(SELECT sum(amount) FROM items)", "ARRAY(SELECT amount FROM items ORDER BY id)") +
+			" FROM items" + condition + pickString(random, " FOR UPDATE", " FOR NO KEY UPDATE", " FOR SHARE")
+	}
+	write := pickString(random, "DELETE FROM items", "UPDATE items SET amount = amount + 1", "UPDATE items SET amount = amount - 5", "UPDATE items SET amount = amount * 2") +
+		condition + pickString(random, "", " RETURNING amount")
+	return fmt.Sprintf(pickString(random,
+		"WITH copied AS (INSERT INTO archive TABLE items) %s",
+		"WITH changed AS (%s) INSERT INTO archive TABLE items",
+		"WITH changed AS (%s) SELECT sum(amount) FROM items",
+		"WITH copied AS (INSERT INTO archive TABLE items RETURNING amount), changed AS (%s) SELECT sum(amount) FROM copied"), write)
+}
+
+// The reference is the same statement with a condition that takes no shortcut. The partition delays each after its snapshot.
+func TestGeneratedStatementPartsByKeyEqualThoseWithAQuery(t *testing.T) {
+	const statementCount = 40
+	harness.RunInEachLayout(t, func(t *testing.T, f harness.Fixture, layout harness.Layout) {
+		f.First.Run(layout.FormatCreateTable("items", "id int PRIMARY KEY, amount int", "id") + "; CREATE TABLE archive (id int, amount int)")
+		runBesideChange := func(sql, change string) []string {
+			f.First.Run("DELETE FROM items; DELETE FROM archive; INSERT INTO items VALUES (1, 1), (3, 20)")
+			f.Network.Partition([]string{"gateway-1"}, []string{"store-1", "store-2", "store-3"})
+			query := f.First.Send(sql)
+			time.Sleep(100 * time.Millisecond)
+			f.Second.Run(change)
+			f.Network.Heal()
+			return []string{<-query, f.First.Run("TABLE items ORDER BY id"), f.First.Run("TABLE archive ORDER BY id")}
+		}
+		random := rand.New(rand.NewPCG(1, uint64(len(layout))))
+		for range statementCount {
+			sql := generateStatementByKey(random)
+			change := pickString(random, "UPDATE items SET amount = amount + 4 WHERE id = 1; UPDATE items SET amount = amount - 4 WHERE id = 3",
+				"INSERT INTO items VALUES (2, 5)", "DELETE FROM items WHERE id = 1", "DELETE FROM items WHERE id = 1; COMMIT; INSERT INTO items VALUES (1, 7)")
+			expected := runBesideChange(strings.ReplaceAll(sql, "@", "id + 0"), change)
+			require.NotContains(t, expected[0], "error", sql)
+			require.Equal(t, expected, runBesideChange(strings.ReplaceAll(sql, "@", "id"), change), "%s beside %s", sql, change)
+		}
 	})
 }
