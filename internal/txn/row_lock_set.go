@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -313,5 +314,21 @@ func (s *rowLockSet) release() {
 		s.renewal = nil
 		s.client.rowLocks.remove(s)
 		s.sendNoticeLocked(&protocol.RowLockNotice{IsFinished: true, HasUnansweredRequest: s.hasUnansweredRequest.Load()})
+	}
+}
+
+// waitForRelease follows release, and repeats its notice as a call. After an error, the locks end with that notice or with their lease.
+func (s *rowLockSet) waitForRelease() {
+	if s == nil {
+		return
+	}
+	s.mutex.Lock()
+	stores := s.stores
+	notice := &protocol.RowLockNotice{OwnerId: s.owner.Id, Sequence: s.sequence, IsFinished: true, HasUnansweredRequest: s.hasUnansweredRequest.Load()}
+	s.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(s.client.ctx, timeouts.RowLockLease)
+	defer cancel()
+	for _, store := range stores {
+		_, _ = routing.Call(ctx, store, protocol.StoreApplyRowLockNotice, notice)
 	}
 }

@@ -141,6 +141,12 @@ func (t *Transaction) Close() {
 	t.finish()
 }
 
+// CloseAndWait is Close, and returns once the stores that answer have released the row locks.
+func (t *Transaction) CloseAndWait() {
+	t.Close()
+	t.locks.waitForRelease()
+}
+
 func (t *Transaction) finish() {
 	t.rollBackStagings(0)
 	t.hold.Release()

@@ -146,6 +146,19 @@ func TestLockStatement(t *testing.T) {
 	})
 }
 
+func TestTableLockHasEndedWhenItsRollbackReturns(t *testing.T) {
+	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+		f.Network.SetDelay(func(source, _ string) time.Duration {
+			if source == "gateway-2" {
+				return 20 * time.Millisecond
+			}
+			return 0
+		})
+		f.Second.Run("BEGIN; LOCK accounts; ROLLBACK")
+		f.First.Run("BEGIN; LOCK accounts NOWAIT; ROLLBACK")
+	})
+}
+
 func TestConstraintInABlockIsValidatedByItsStatement(t *testing.T) {
 	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
 		f.First.Run("BEGIN; ALTER TABLE accounts ADD code int; SAVEPOINT s")

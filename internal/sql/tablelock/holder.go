@@ -95,7 +95,7 @@ func (p *Participant) ReleaseLocks(mark Mark) {
 		p.writer.setHolder(false)
 	}
 	if p.definitionLocks != nil && mark.definitionLocks == 0 {
-		p.definitionLocks.Close()
+		p.definitionLocks.CloseAndWait() // Like the grants, so that a NOWAIT after this session's response finds no lock.
 		p.definitionLocks = nil
 	} else if p.definitionLocks != nil {
 		p.definitionLocks.ReleaseUnwrittenLocks(mark.definitionLocks)
