@@ -37,3 +37,7 @@ Afterwards `tessel workload ledger verify` read all 42 million new transfers in 
 
 Even the other 23 miss the commit's target. In the 376 scans above 100 ms that the gateways logged, the last store took a median of 92, of which it waited 62 for the outcomes of commits in flight, 3 for its read barrier, and ran for 2.
 No store was last in more than two of the slowest quarter. [What stands in the way](where-the-time-goes.md#what-stands-in-the-way) is unchanged.
+
+## Release 0.5.3
+
+It changes credits after a timeout, elections beside slow disks, and the batches of a scan's overlay. Slow syncs and stolen time are common on these machines, and one machine cannot show them at this load. So the same two questions are asked of it, on the same layout.

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** The session waits for the store's answer, as it does for the lock's other parts.
 - **Rejected:** A short wait of `NOWAIT`, which only narrows the race. The same for all row locks, which would add a round trip to each rollback; the manual names that difference.
 - **Cost:** One round trip at the end of each transaction with definition locks.
-- **Test:** `TestTableLockHasEndedWhenItsRollbackReturns` in `internal/integration/ddl`.
+- **Test:** `TestFailedLockHasEndedWhenItsErrorReturns` in `internal/integration/ddl`.

@@ -146,16 +146,17 @@ func TestLockStatement(t *testing.T) {
 	})
 }
 
-func TestTableLockHasEndedWhenItsRollbackReturns(t *testing.T) {
+func TestFailedLockHasEndedWhenItsErrorReturns(t *testing.T) {
 	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
-		f.Network.SetDelay(func(source, _ string) time.Duration {
-			if source == "gateway-2" {
+		f.Network.SetDelay(func(source, destination string) time.Duration {
+			if source == "gateway-2" && strings.HasPrefix(destination, "store") {
 				return 20 * time.Millisecond
 			}
 			return 0
 		})
-		f.Second.Run("BEGIN; LOCK accounts; ROLLBACK")
-		f.First.Run("BEGIN; LOCK accounts NOWAIT; ROLLBACK")
+		f.First.Run("BEGIN;" + harness.InsertAccount)
+		f.Second.RequireError("BEGIN; LOCK accounts NOWAIT", sqlerror.LockNotAvailable)
+		f.First.Run("LOCK accounts NOWAIT; ROLLBACK")
 	})
 }
 
