@@ -49,7 +49,11 @@ func TestImportCommitsPastALeaderWithAnExhaustedDisk(t *testing.T) {
 				f.TransferTableLeader("requests", "store-3")
 				disks["store-3"].Store(initialFreeBytes)
 				isArmed.Store(true)
-				time.Sleep(2 * time.Second)
+				time.Sleep(time.Second)
+				f.First.Run("UPDATE requests SET body = 'a'")
+				time.Sleep(time.Second)
+				leaderName := f.First.Run("SELECT leader_node FROM tessel.regions WHERE table_name = 'requests' ORDER BY region_id DESC LIMIT 1")
+				require.False(t, initialFreeBytes == 0 && leaderName == "store-3", "the exhausted store still leads")
 				f.First.RequireResult("INSERT INTO requests SELECT id, repeat(md5(id::text), 32) FROM generate_series(1, 6000) id", "INSERT 0 6000")
 				require.Zero(t, disks["store-3"].Load(), "the import has written no entry file")
 
