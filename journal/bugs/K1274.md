@@ -11,6 +11,7 @@ Status: fixed
   4. A failed compaction delayed all others by 5 s, and could [stall the store](K1452.md).
 - **Fix:** [Sizes follow the reserve, and a full store reclaims space by itself](../full-disks.md#space-for-compactions).
 - **Failed attempt:** Writing past such a store after 30 s is in `fbf87e8e`, and was removed: it did not end the state, and in one run two stores stalled and their regions lost the majority.
-- **Cost:** A disk of less than 20 GiB has smaller memtables and files, and so more flushes. Queries on a store below half of its reserve can lose their segments.
+- **Cost:** A disk of less than 20 GiB has smaller memtables and files, and so more flushes. On disks of 2 GiB in memory, 500,000 rows with a random index took 25 to 34 s of the stores' CPU time, and 25 to 33 s with 0.5.2 (three alternate runs each, on a busy machine).
+  Queries on a store below half of its reserve can lose their segments.
   Pebble can still choose a compaction that does not fit. With an index on random keys, about two thirds of the deletions got 53100 and had to be repeated.
 - **Tests:** `TestFilesAndLogsAreSmallBesideASmallReserve` and `TestReclaimSpaceCompactsTheTombstonesOfLargeValues` in `internal/storage`, and `TestStoreWithoutSpaceForCompactionsRemovesItsSegments` in `internal/integration/operations`.
