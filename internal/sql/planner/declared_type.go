@@ -30,6 +30,12 @@ func (d DeclaredType) IsSame(other DeclaredType) bool {
 	return d.Type == other.Type
 }
 
+// IsReplaceableBy reports whether the column of a view may change from d to other. A base type may become its domain,
+// because the dumps of releases up to 0.5.2 declare an array of a domain, and its element, with the base type.
+func (d DeclaredType) IsReplaceableBy(other DeclaredType) bool {
+	return d.IsSame(other) || d.Domain == nil && other.Domain != nil && d.Type.WithoutModifier() == other.Type.WithoutModifier()
+}
+
 // ListDeclaredTypes returns the types of the columns of the stored query of a view.
 func ListDeclaredTypes(catalog Catalog, query string) ([]DeclaredType, error) {
 	return runBinder(catalog, "", nil, func(b *binder) []DeclaredType {

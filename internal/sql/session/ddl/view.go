@@ -123,7 +123,7 @@ func (e *Executor) newTypeComparison(initial, changed *catalog.View, initialColu
 			return true
 		}
 		initialTypes, changedTypes := listDeclaredTypes()
-		return index < min(len(initialTypes), len(changedTypes)) && initialTypes[index].IsSame(changedTypes[index])
+		return index < min(len(initialTypes), len(changedTypes)) && initialTypes[index].IsReplaceableBy(changedTypes[index])
 	}
 }
 
