@@ -220,7 +220,11 @@ func AddAliases(query string, aliases map[int32]string) (string, error) {
 		if target, isTarget := message.Interface().(*pg.ResTarget); isTarget && aliases[target.Location] != "" {
 			targets = append(targets, target)
 			if last := findLastToken(query, tokens[findToken(tokens, target.Location-int32(len(expressionPrefix))):], target.Val); last != nil {
-				replacements[last.Start+int32(len(expressionPrefix))] = replacement{query[last.Start:last.End] + " AS " + expr.QuoteIdentifier(aliases[target.Location]), 1}
+				text := query[last.Start:last.End] + " AS " + expr.QuoteIdentifier(aliases[target.Location])
+				if rest := query[last.End:]; rest != "" && !strings.ContainsAny(rest[:1], " \n,)") {
+					text += " "
+				}
+				replacements[last.Start+int32(len(expressionPrefix))] = replacement{text, 1}
 			}
 		}
 	})

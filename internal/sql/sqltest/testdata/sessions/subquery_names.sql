@@ -21,3 +21,5 @@ SELECT * FROM nested;
 CREATE OR REPLACE VIEW latest AS SELECT name, (SELECT * FROM batch), (SELECT * FROM (SELECT id other) q) FROM items;
 CREATE VIEW outer_view AS SELECT (SELECT l.* FROM (SELECT max(other) FROM latest) l);
 SELECT * FROM latest, outer_view;
+CREATE VIEW adjacent AS SELECT(TABLE batch)FROM items UNION SELECT(VALUES(8))UNION SELECT(TABLE batch)/* comment */ORDER BY 1;
+SELECT * FROM adjacent;
