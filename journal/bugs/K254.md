@@ -9,4 +9,5 @@ Status: fixed
 - **Fix:** A statement takes the name of the bound column, and stored SQL keeps the old rule. Where the rules differ, `CREATE VIEW` writes the new name into the stored text as an alias, and `pg_get_viewdef` adds the old one to the text of an older view.
   So each text means the same in every release and in PostgreSQL, and the catalog needs no field for the rule.
 - **Cost:** As in PostgreSQL, `SELECT id FROM (SELECT id, (SELECT * FROM batch) FROM items) q` is now ambiguous if `batch` has a column `id`, and `ORDER BY id` prefers such an output. Replacing an older view with such a column needs the alias `"?column?"`.
+- **Regression:** [K1412](K1412.md).
 - **Test:** `TestScalarSubqueryHasTheNameOfItsColumn` and `TestUnnamedSubqueryKeepsItsNameInAView` in `internal/sql/sqltest`
