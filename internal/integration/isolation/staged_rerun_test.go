@@ -119,11 +119,28 @@ func TestRerunFailsOnlyForAWaitThatChangesItsRow(t *testing.T) {
 	}
 }
 
-func TestMigrationFailsAtAStagedChangeWithoutARerun(t *testing.T) {
+const (
+	stagedUpdate   = "SET tessel.staging_threshold = 1; BEGIN; UPDATE accounts SET balance = balance + 1"
+	wholeMigration = "BEGIN; ALTER TABLE accounts ADD tier int; UPDATE accounts SET tier = 1 WHERE id = 2; COMMIT"
+)
+
+func TestMigrationFailsAtAStagedChangeAfterFewReruns(t *testing.T) {
 	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
-		f.First.Run("SET tessel.staging_threshold = 1; BEGIN; UPDATE accounts SET balance = balance + 1")
-		f.Second.RequireError("BEGIN; ALTER TABLE accounts ADD tier int; UPDATE accounts SET tier = 1 WHERE id = 2; COMMIT", sqlerror.SerializationFailure)
-		require.Zero(t, f.SumCounters()["tessel_sql_transaction_reruns_total"])
+		f.First.Run(stagedUpdate)
+		startTime := time.Now()
+		f.Second.RequireError(wholeMigration, sqlerror.SerializationFailure)
+		require.Less(t, time.Since(startTime), 4*time.Second)
+		require.LessOrEqual(t, f.SumCounters()["tessel_sql_transaction_reruns_total"], 7.0)
 		f.First.RequireResult("COMMIT; SELECT sum(balance) FROM accounts", "303")
+	})
+}
+
+func TestMigrationOutlastsTheStagedChangeOfAFailedGateway(t *testing.T) {
+	harness.RunOnCluster(t, func(_ *testing.T, f harness.Fixture) {
+		f.First.Run(stagedUpdate)
+		f.Crash("gateway-1")
+		time.Sleep(time.Second)
+		f.Second.Run(wholeMigration)
+		f.Second.RequireResult("SELECT sum(balance), sum(tier) FROM accounts", "300|1")
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -20,6 +21,10 @@ import (
 
 // maxAttemptCount bounds the runs of one transaction. Reruns queue on the contended key, so few are needed.
 const maxAttemptCount = 100
+
+// maxRefusedHolderTime bounds the reruns after isHolderRefused, from the table lock on. The staging of a failed gateway ends
+// in that time and the drain. A live one waits for the table lock, as all writers of the table do meanwhile.
+const maxRefusedHolderTime = 2 * time.Second
 
 var errResultChanged = clustererror.NewSerializationFailure("A concurrent transaction has changed the result of an earlier statement.")
 
@@ -117,11 +122,16 @@ func (s *Session) needsRerun(ctx context.Context, err error, isWhole bool) bool 
 	if deadlock, isDeadlock := errors.AsType[*txn.DeadlockError](err); isDeadlock && deadlock.HasSessionLock && !s.canReleaseSessionLocks() {
 		return false
 	}
-	// Only a staged change refuses the holder of a table lock. Its writer waits for that lock, which a rerun would keep.
-	if conflict, isConflict := errors.AsType[*txn.ConflictError](err); isConflict && conflict.IsRowLocked() && s.tableLocks.IsHolder() {
+	if s.isHolderRefused(err) && t.buffer.Transaction.ReadTS().Sub(s.tableLocks.GetLockTS()) >= maxRefusedHolderTime {
 		return false
 	}
 	return t.log.NeedsRerun(t.classifyFailure(ctx, err), isWhole, promisesSnapshot(s.settings.Isolation))
+}
+
+// isHolderRefused reports whether another transaction's staged change has refused a holder of table locks, which passes all row locks.
+func (s *Session) isHolderRefused(err error) bool {
+	conflict, isConflict := errors.AsType[*txn.ConflictError](err)
+	return isConflict && conflict.IsRowLocked() && s.tableLocks.IsHolder() && s.transaction.buffer.Transaction != nil
 }
 
 // mayBeWhole reports whether the client may have sent the rest of the transaction together with the statement.

@@ -17,9 +17,9 @@ import (
 // maxRefusedKeyCount is the number of refusals, of one key or several, after which the next one ends the deferral. A commit reports one key, so each costs an attempt.
 const maxRefusedKeyCount = 2
 
-// stagedVictimBackoff delays the rerun of a deadlock's victim that has staged rows. Their waiter is in no
-// row's queue, so a rerun on a gateway that is nearer to the stores would otherwise stage them again first.
-var stagedVictimBackoff = timeutil.Backoff{Min: 16 * time.Millisecond, Max: 2 * time.Second}
+// stagingBackoff delays a rerun after isHolderRefused, and that of a deadlock's victim that has staged rows. Their waiter
+// is in no row's queue, so a rerun on a gateway that is nearer to the stores would otherwise stage them again first.
+var stagingBackoff = timeutil.Backoff{Min: 16 * time.Millisecond, Max: 2 * time.Second}
 
 // rerunPlan is what a failed attempt passes to the next.
 type rerunPlan struct {
@@ -47,9 +47,10 @@ func (s *Session) planRerun(cause error) rerunPlan {
 	plan.deferral.PostponesConflicts = plan.deferral.PostponesConflicts || protectsSnapshot
 	if protectsSnapshot && t.buffer.Transaction.HasStagedChanges() {
 		plan.deferral.StagedConflictCount++
-	} else if clustererror.HasType[*txn.DeadlockError](cause) && t.buffer.Transaction.HasStagedRows() {
-		plan.delay = stagedVictimBackoff.GetDelay(plan.deferral.StagedDeadlockCount)
-		plan.deferral.StagedDeadlockCount++
+	}
+	if s.isHolderRefused(cause) || clustererror.HasType[*txn.DeadlockError](cause) && t.buffer.Transaction.HasStagedRows() {
+		plan.delay = stagingBackoff.GetDelay(plan.deferral.BackoffCount)
+		plan.deferral.BackoffCount++
 	}
 	if plan.locks, plan.mayResumeAttempt = t.buffer.DetachLocks(); t.log.CanRerunUnnoticed() && !protectsSnapshot {
 		plan.locks.Release()

@@ -20,8 +20,8 @@ type Deferral struct {
 	PostponesConflicts bool
 	// StagedConflictCount is the number of attempts at REPEATABLE READ that have staged changes, and then failed with a conflict.
 	StagedConflictCount int
-	// StagedDeadlockCount is the number of attempts that have had staged rows as the victim of a deadlock.
-	StagedDeadlockCount int
+	// BackoffCount is the number of reruns that have begun with a delay.
+	BackoffCount int
 	// RefusedKeys has the keys at which the commit of an earlier attempt has found a duplicate or a false guard. A statement
 	// checks them on its snapshot first, so that it can fail without a lock for which the key's other writers would wait.
 	RefusedKeys []keys.Key
