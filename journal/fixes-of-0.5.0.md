@@ -62,6 +62,9 @@ Wrong answers or lost data, by reading. All have been examined since:
 | A subscription misses two exchanged column names | Reproduced and fixed: [K1311](bugs/K1311.md) |
 | A restored partition policy drops restored partitions | Reproduced and fixed: [K1314](bugs/K1314.md) |
 
+Of the leads below, two could give a wrong result. The skipped `nextval` is fixed in [K1114](bugs/K1114.md). A second reading of the four users of `syncutil.Recycler` found no use after a reuse,
+and every test on real processes runs that path. [The generators](generators-for-lost-data.md) have been checked against four of the bugs.
+
 Hangs, memory and speed:
 
 - `storage/backlog.go`, `store/resolver.go`, `mvcc/resolution_claims.go` and `changefeed/stream.go` measure durations on the wall clock, so a step back freezes them.

@@ -212,6 +212,10 @@ var mutations = []mutation{
 		"protocol.Timestamp(batch.HighestTimestamp)", "0", "replication SyncTimestampOfProposal",
 	},
 	{
+		"a store's heartbeat omits its highest timestamp", "membership/member.go",
+		"knownLimit = max(knownLimit, uint64((*getHighestTimestamp)()))", "_ = getHighestTimestamp", "integration/recovery RandomFaultsBesideOldMetaDisks",
+	},
+	{
 		"halted replica votes before its region resumes", "replication/recovery/rule.go",
 		"r.getNewestRegion(input).Epoch < r.state.ResumeEpoch", "false", "replication/recovery",
 	},
