@@ -97,7 +97,7 @@ func (w *window) checkColumnsUnfilled(from *source) error {
 		name := tableName + "." + columnName
 		if from.target.isIdentity(ordinal) && !from.isFoundByKey && !strings.Contains(","+w.unfilledColumns+",", ","+name+",") {
 			return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "a subscriber finds the rows of table %q by its column %q, which has got values that it cannot compute", tableName, columnName).
-				WithHint("Make that column NULL in each row that the subscriber has of this table, and connect with tessel.unfilled_columns = '%s'. The stream then sends the values.",
+				WithHint("Make that column NULL in each row that the subscriber has of this table, without NOT NULL, and connect with tessel.unfilled_columns = '%s'. The stream then sends the values.",
 					strings.TrimPrefix(w.unfilledColumns+","+name, ","))
 		}
 	}

@@ -113,6 +113,7 @@ func TestPendingChangeIsWidenedButNotConverted(t *testing.T) {
 		{name: "accepted conversion to a type without a limit", publication: namedEntries, gap: pending,
 			steps: []string{"DISABLE", insertSecond, "both: ALTER TABLE entries ALTER amount TYPE numeric USING amount * 100", refresh, "ENABLE"}},
 		{name: "accepted widening", publication: namedEntries, steps: []string{"DISABLE", insertSecond, "both: " + widenAmount, refresh, "ENABLE"}},
+		{name: "cast under another name", publication: namedEntries, steps: []string{"DISABLE", insertSecond, "both: " + widenFee + " USING fee::int8", "ENABLE"}},
 		{name: "cast of an archive through text", publication: namedEntries + withoutTruncations,
 			steps: []string{"DISABLE", insertSecond, "both: " + widenFee + " USING fee::text::bigint", "ENABLE"}},
 	})

@@ -72,7 +72,7 @@ func (b *tableBuilder) changeColumnType(name string, definition *pg.ColumnDef) e
 		}
 	}
 	isPlain := conversion == nil || isPlainConversion(conversion, name, definition.TypeName)
-	if !isPlain && !isConversionThroughText(conversion, name) {
+	if !isPlain && !b.isValuePreservingCast(conversion, previous, next.Type) {
 		b.table.Columns[ordinal].ConversionVersion = b.table.Version
 	} else if isPlain && types.IsWidening(previous.Type, next.Type) && (!next.Domain.HasConstraints() || next.Domain.IsSame(previous.Domain)) {
 		return nil
@@ -157,8 +157,13 @@ func isPlainConversion(conversion *pg.Node, columnName string, target *pg.TypeNa
 		parser.IsSameTree(conversion, &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: column, TypeName: target}}})
 }
 
-// isConversionThroughText reports whether the expression of USING has the form column::text::type, as between two enums. A subscription reads a pending value so too.
-func isConversionThroughText(conversion *pg.Node, columnName string) bool {
-	inner := conversion.GetTypeCast().GetArg().GetTypeCast()
-	return inner != nil && slices.Equal(parser.ListNames(inner.TypeName.Names), []string{"text"}) && parser.IsSameTree(inner.Arg, newColumnReference(columnName))
+// isValuePreservingCast reports whether the expression of USING casts column to target or to a wider type than its own, or has the form
+// column::text::type, as between two enums. A subscription reads a pending value so too.
+func (b *tableBuilder) isValuePreservingCast(conversion *pg.Node, column schema.Column, target types.Type) bool {
+	cast, reference, result := conversion.GetTypeCast(), newColumnReference(column.Name), column
+	if inner := cast.GetArg().GetTypeCast(); inner != nil {
+		return slices.Equal(parser.ListNames(inner.TypeName.Names), []string{"text"}) && parser.IsSameTree(inner.Arg, reference)
+	}
+	return cast != nil && parser.IsSameTree(cast.Arg, reference) && b.bindColumnType(&result, cast.TypeName, nil) == nil &&
+		(result.Type == target || types.IsWidening(column.Type, result.Type))
 }
