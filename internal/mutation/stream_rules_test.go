@@ -4,6 +4,8 @@ const (
 	administrationGenerator = "integration/subscription GeneratedAdministration"
 	migrationGenerator      = "integration/subscription GeneratedMigrations"
 	feedGenerator           = "integration/changefeed RandomChanges"
+	// The generator needs more than its default seeds for the mutations with migrationTests.
+	migrationTests = "integration/subscription PendingChangeIsWidened|AfterAnUnloggedPeriod|PendingRowThat"
 )
 
 var streamMutations = []mutation{
@@ -37,7 +39,7 @@ var streamMutations = []mutation{
 	},
 	{
 		"accepted table gets an unconverted change", "subscription/local_conversion.go",
-		"isAccepted && received.ConversionVersion != 0", "false", migrationGenerator,
+		"isAccepted && received.ConversionVersion != 0", "false", migrationTests,
 	},
 	{
 		"archive ignores an unlogged period", "subscription/continuity.go",
@@ -45,15 +47,15 @@ var streamMutations = []mutation{
 	},
 	{
 		"archive stops at a purge", "subscription/continuity.go",
-		"case isMigrated || t.movedLeaves != nil:", "case isMigrated:", migrationGenerator,
+		"case isMigrated || t.movedLeaves != nil:", "case isMigrated:", migrationTests,
 	},
 	{
 		"pending change is not widened", "subscription/local_conversion.go",
-		"&& types.IsWidening(", "&& received.Type.IsInteger() && types.IsWidening(", migrationGenerator,
+		"&& types.IsWidening(", "&& received.Type.IsInteger() && types.IsWidening(", migrationTests,
 	},
 	{
 		"archive gets an unconverted change", "subscription/local_conversion.go",
-		`if table == nil || table.HasActions("udt") {`, "if true {", migrationGenerator,
+		`if table == nil || table.HasActions("udt") {`, "if true {", migrationTests,
 	},
 	{
 		"unquoted option is empty", "sql/parser/option.go",

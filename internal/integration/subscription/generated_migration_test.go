@@ -14,7 +14,10 @@ import (
 	"tessel/internal/sqlerror"
 )
 
-const migrationsPerSeed = 5
+const (
+	migrationsPerSeed = 5
+	unloggedLoad      = "ALTER TABLE entries SET UNLOGGED; %s; ALTER TABLE entries SET LOGGED"
+)
 
 // migrationGenerator changes the type of one column on both sides, in either order, between writes, purges and pauses of the subscription.
 type migrationGenerator struct {
@@ -26,7 +29,7 @@ type migrationGenerator struct {
 	sourceIDs []int
 	lastID    int
 	// isDisabled is the last choice of the generator. mayStop is set once no stream of messages keeps the table equal.
-	isDisabled, mayStop, hasUnloggedRows bool
+	isDisabled, mayStop, hasUnloggedRows, hasLoadedArchive bool
 }
 
 func (g *migrationGenerator) run(client harness.Client, format string, arguments ...any) {
@@ -86,7 +89,7 @@ func (g *migrationGenerator) runRandomSteps(allowsUnlogged bool) {
 		case choice == 2:
 			g.run(g.source, "VACUUM FULL entries")
 		case choice == 3 && allowsUnlogged:
-			g.run(g.source, "ALTER TABLE entries SET UNLOGGED; %s; ALTER TABLE entries SET LOGGED", g.addRow())
+			g.run(g.source, unloggedLoad, g.addRow())
 			g.mayStop, g.hasUnloggedRows = true, true
 			return
 		case choice < 7:
@@ -148,9 +151,20 @@ func (g *migrationGenerator) resume(mayAccept bool) {
 	g.waitForMarker()
 	if message := g.waitUntilApplied(); message == "" {
 		g.requireExpectedRows(false)
+		g.loadUnloggedRowsOnce()
 	} else {
 		require.True(g.t, g.mayStop, message)
 		require.Contains(g.t, message, "entries")
+	}
+}
+
+// loadUnloggedRowsOnce requires a stop at an unlogged period of an archive that no other comparison accompanies.
+func (g *migrationGenerator) loadUnloggedRowsOnce() {
+	if !g.hasLoadedArchive && g.actions == "insert, update" {
+		g.hasLoadedArchive = true
+		g.run(g.source, unloggedLoad, g.addRow())
+		g.waitForMarker()
+		require.Contains(g.t, g.waitUntilApplied(), differentRows)
 	}
 }
 
