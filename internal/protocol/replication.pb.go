@@ -192,8 +192,8 @@ type PeerHeartbeat struct {
 	ExpectsHeartbeats bool `protobuf:"varint,6,opt,name=expects_heartbeats,json=expectsHeartbeats,proto3" json:"expects_heartbeats,omitempty"`
 	// True while a sync of the sender has taken so long that another replica would commit sooner.
 	IsDiskSlow bool `protobuf:"varint,7,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"`
-	// True if the sender's last completed sync took so long that its next one may be slow. Absent from release 0.5.2 or older.
-	WasLastSyncLong bool `protobuf:"varint,40,opt,name=was_last_sync_long,json=wasLastSyncLong,proto3" json:"was_last_sync_long,omitempty"`
+	// The duration of the sender's last completed sync, in nanoseconds. Absent from release 0.5.2 or older.
+	LastSyncDuration int64 `protobuf:"varint,41,opt,name=last_sync_duration,json=lastSyncDuration,proto3" json:"last_sync_duration,omitempty"`
 	// Background messages, as in RaftBatch.
 	Envelopes []byte `protobuf:"bytes,12,opt,name=envelopes,proto3" json:"envelopes,omitempty"`
 	// The sender's monotonic clock, in nanoseconds.
@@ -292,11 +292,11 @@ func (x *PeerHeartbeat) GetIsDiskSlow() bool {
 	return false
 }
 
-func (x *PeerHeartbeat) GetWasLastSyncLong() bool {
+func (x *PeerHeartbeat) GetLastSyncDuration() int64 {
 	if x != nil {
-		return x.WasLastSyncLong
+		return x.LastSyncDuration
 	}
-	return false
+	return 0
 }
 
 func (x *PeerHeartbeat) GetEnvelopes() []byte {
@@ -1884,7 +1884,7 @@ const file_replication_proto_rawDesc = "" +
 	"to_node_id\x18\x02 \x01(\x04R\btoNodeId\x12\x1c\n" +
 	"\tenvelopes\x18\x03 \x01(\fR\tenvelopes\x12#\n" +
 	"\ris_compressed\x18\x05 \x01(\bR\fisCompressed\x12+\n" +
-	"\x11highest_timestamp\x18\x06 \x01(\x04R\x10highestTimestampJ\x04\b\x04\x10\x05\"\xe2\x04\n" +
+	"\x11highest_timestamp\x18\x06 \x01(\x04R\x10highestTimestampJ\x04\b\x04\x10\x05\"\xe3\x04\n" +
 	"\rPeerHeartbeat\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -1895,8 +1895,8 @@ const file_replication_proto_rawDesc = "" +
 	"\tis_usable\x18\x05 \x01(\bR\bisUsable\x12-\n" +
 	"\x12expects_heartbeats\x18\x06 \x01(\bR\x11expectsHeartbeats\x12 \n" +
 	"\fis_disk_slow\x18\a \x01(\bR\n" +
-	"isDiskSlow\x12+\n" +
-	"\x12was_last_sync_long\x18( \x01(\bR\x0fwasLastSyncLong\x12\x1c\n" +
+	"isDiskSlow\x12,\n" +
+	"\x12last_sync_duration\x18) \x01(\x03R\x10lastSyncDuration\x12\x1c\n" +
 	"\tenvelopes\x18\f \x01(\fR\tenvelopes\x12\x1b\n" +
 	"\tsend_time\x18\b \x01(\x03R\bsendTime\x12!\n" +
 	"\fclock_offset\x18\t \x01(\x12R\vclockOffset\x12\x18\n" +

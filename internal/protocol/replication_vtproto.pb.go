@@ -57,7 +57,7 @@ func (m *PeerHeartbeat) CloneVT() *PeerHeartbeat {
 	r.IsUsable = m.IsUsable
 	r.ExpectsHeartbeats = m.ExpectsHeartbeats
 	r.IsDiskSlow = m.IsDiskSlow
-	r.WasLastSyncLong = m.WasLastSyncLong
+	r.LastSyncDuration = m.LastSyncDuration
 	r.SendTime = m.SendTime
 	r.ClockOffset = m.ClockOffset
 	r.Latency = m.Latency
@@ -668,17 +668,12 @@ func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WasLastSyncLong {
-		i--
-		if m.WasLastSyncLong {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.LastSyncDuration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSyncDuration))
 		i--
 		dAtA[i] = 0x2
 		i--
-		dAtA[i] = 0xc0
+		dAtA[i] = 0xc8
 	}
 	if m.DiskSpace != nil {
 		size, err := m.DiskSpace.MarshalToSizedBufferVT(dAtA[:i])
@@ -2341,8 +2336,8 @@ func (m *PeerHeartbeat) SizeVT() (n int) {
 		l = m.DiskSpace.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.WasLastSyncLong {
-		n += 3
+	if m.LastSyncDuration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastSyncDuration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3432,11 +3427,11 @@ func (m *PeerHeartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 40:
+		case 41:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WasLastSyncLong", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSyncDuration", wireType)
 			}
-			var v int
+			m.LastSyncDuration = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3446,12 +3441,11 @@ func (m *PeerHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.LastSyncDuration |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.WasLastSyncLong = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -47,14 +47,14 @@ func (r *Replica) hasLiveLeaderLocked() bool {
 // isDiskStragglerLocked reports whether the disk of p, or the local one if p is nil, is slow while those of
 // a live quorum are not. If most disks are slow, a change of leader would not help.
 func (r *Replica) isDiskStragglerLocked(p *peer) bool {
-	return r.host.isDiskSlow(p) && r.hasResponsiveQuorumLocked(nil)
+	return r.host.isDiskSlow(p) && r.hasResponsiveQuorumLocked(nil) && !r.areAllDisksAsSlowLocked(p)
 }
 
-// hasResponsiveQuorumLocked leaves out excluded, which may be nil, and the members whose last sync was long.
+// hasResponsiveQuorumLocked leaves out excluded, which may be nil.
 func (r *Replica) hasResponsiveQuorumLocked(excluded *member) bool {
 	var responsive quorum.MemberSet
 	for _, m := range r.members {
-		if m != excluded && r.host.isResponsive(m.peer) && !r.host.wasLastSyncLong(m.peer) {
+		if m != excluded && r.host.isResponsive(m.peer) {
 			responsive |= m.bit
 		}
 	}

@@ -37,7 +37,8 @@ type peerLiveness struct {
 	// hasTraffic is set by a Raft batch from the peer, and cleared by the ticker.
 	hasTraffic atomic.Bool
 	// These are as of the peer's last heartbeat.
-	isDiskSlow, wasLastSyncLong, isLinkSlow, isOracleUnreachable atomic.Bool
+	isDiskSlow, isLinkSlow, isOracleUnreachable atomic.Bool
+	lastSyncDuration                            atomic.Int64
 	// isFenced is set while the host drops the peer's Raft messages, and follows needsFence. A fenced peer is suspected.
 	isFenced, needsFence atomic.Bool
 	// scope bounds the calls to the peer. The ticker replaces it when the peer becomes suspected.
@@ -97,7 +98,7 @@ func (h *Host) handleHeartbeat(heartbeat *protocol.PeerHeartbeat) {
 	p.prefetchReports()
 	l := &p.liveness
 	l.isDiskSlow.Store(heartbeat.IsDiskSlow)
-	l.wasLastSyncLong.Store(heartbeat.WasLastSyncLong)
+	l.lastSyncDuration.Store(heartbeat.LastSyncDuration)
 	l.isLinkSlow.Store(heartbeat.IsLinkSlow)
 	l.isOracleUnreachable.Store(heartbeat.IsOracleUnreachable)
 	l.mutex.Lock()
@@ -153,7 +154,7 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 	isMonitored := sharesRegion || now < l.replyDeadline
 	if !isMonitored {
 		l.isDiskSlow.Store(false)
-		l.wasLastSyncLong.Store(false)
+		l.lastSyncDuration.Store(0)
 		l.isLinkSlow.Store(false)
 		l.link = linkLatency{}
 	}
@@ -189,7 +190,7 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 			HighestTimestamp:    uint64(h.GetHighestTimestamp()),
 			DiskSpace:           h.GetDiskSpace(h.config.NodeID),
 			IsDiskSlow:          h.isDiskSlow(nil),
-			WasLastSyncLong:     h.wasLastSyncLong(nil),
+			LastSyncDuration:    int64(h.getLastSyncDuration(nil)),
 			SendTime:            int64(time.Since(h.startTime)),
 			ClockOffset:         int64(clockOffset),
 			Latency:             int64(d.latency),

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,16 +14,24 @@ import (
 // together, the leader may know of its own a tick before the followers know of theirs.
 const maxTrustedSyncTicks = 1
 
-// longSyncDuration is the duration of a completed sync from which a node is no better leader than one whose sync is overdue. Equally slow
-// disks are overdue at different times, each at the end of a sync. A sync that waits for another write of the engine takes twice as long.
-const longSyncDuration = slowSyncTicks * tickInterval / 2
+// Equally slow disks are overdue at different times, because a sync that waits for another write of the engine takes twice as long.
+// So syncs count as equally slow from longSyncDuration, unless one takes maxSyncDurationRatio times as long as the other.
+const longSyncDuration, maxSyncDurationRatio = slowSyncTicks * tickInterval / 2, 2.5
 
-// wasLastSyncLong reports whether the last completed sync of p, or of this node if p is nil, took longSyncDuration.
-func (h *Host) wasLastSyncLong(p *peer) bool {
+// getLastSyncDuration returns that of p, or of this node if p is nil. It is 0 if unknown.
+func (h *Host) getLastSyncDuration(p *peer) time.Duration {
 	if p == nil {
-		return time.Duration(h.logWriter.lastSyncDuration.Load()) >= longSyncDuration
+		return time.Duration(h.logWriter.lastSyncDuration.Load())
 	}
-	return p.liveness.wasLastSyncLong.Load()
+	return time.Duration(p.liveness.lastSyncDuration.Load())
+}
+
+// areAllDisksAsSlowLocked reports whether the last syncs of p, which may be nil, and of all live voters were equally slow.
+func (r *Replica) areAllDisksAsSlowLocked(p *peer) bool {
+	minDuration := max(longSyncDuration, time.Duration(float64(r.host.getLastSyncDuration(p))/maxSyncDurationRatio))
+	return !slices.ContainsFunc(r.members, func(m *member) bool {
+		return m.isVoter() && m.peer.isLive() && r.host.getLastSyncDuration(m.peer) < minDuration
+	})
 }
 
 // requestSuccessorLocked tells the followers, at most once a tick, that this leader has work and a slow disk.

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -63,4 +65,24 @@ func TestEquallySlowDisksChangeNoLeader(t *testing.T) {
 		c.stallDisk(0)
 		c.waitUntil("a follower replaces the stalled leader", func() bool { return c.countLeaders(1, 2) > 0 })
 	})
+}
+
+// K1474: one follower with long syncs kept any slow leader, however much slower that was.
+func TestSlowLeaderIsReplacedBesideLessSlowFollowers(t *testing.T) {
+	for _, syncMilliseconds := range [][]time.Duration{{900, 260, 0}, {600, 300, 0}, {900, 260, 260}} {
+		t.Run(fmt.Sprintf("%d", syncMilliseconds), func(t *testing.T) {
+			runVoters(t, func(t *testing.T, c *testCluster) {
+				c.increment(makeKey(0))
+				for index, duration := range slices.Backward(syncMilliseconds) {
+					time.Sleep(2 * time.Second) // The followers report their syncs before the leader's disk is slow.
+					c.nodes[index].beforeSync.Store(new(func() { time.Sleep(duration * time.Millisecond) }))
+					defer c.nodes[index].beforeSync.Store(nil)
+				}
+				for deadline := time.Now().Add(10 * time.Second); c.countLeaders(1, 2) == 0; time.Sleep(tickInterval) {
+					require.True(t, time.Now().Before(deadline), "the leader has not been replaced")
+					_, _ = c.tryIncrement(0, makeKey(0), 0) // It fails once the leader yields.
+				}
+			})
+		})
+	}
 }
