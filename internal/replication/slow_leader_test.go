@@ -69,13 +69,13 @@ func TestEquallySlowDisksChangeNoLeader(t *testing.T) {
 
 // K1474: one follower with long syncs kept any slow leader, however much slower that was.
 func TestSlowLeaderIsReplacedBesideLessSlowFollowers(t *testing.T) {
-	for _, syncMilliseconds := range [][]time.Duration{{900, 260, 0}, {600, 300, 0}, {900, 260, 260}} {
-		t.Run(fmt.Sprintf("%d", syncMilliseconds), func(t *testing.T) {
+	for _, syncMilliseconds := range [][]int{{900, 260, 0}, {600, 300, 0}, {900, 260, 260}} {
+		t.Run(fmt.Sprint(syncMilliseconds), func(t *testing.T) {
 			runVoters(t, func(t *testing.T, c *testCluster) {
 				c.increment(makeKey(0))
-				for index, duration := range slices.Backward(syncMilliseconds) {
+				for index, milliseconds := range slices.Backward(syncMilliseconds) {
 					time.Sleep(2 * time.Second) // The followers report their syncs before the leader's disk is slow.
-					c.nodes[index].beforeSync.Store(new(func() { time.Sleep(duration * time.Millisecond) }))
+					c.nodes[index].beforeSync.Store(new(func() { time.Sleep(time.Duration(milliseconds) * time.Millisecond) }))
 					defer c.nodes[index].beforeSync.Store(nil)
 				}
 				for deadline := time.Now().Add(10 * time.Second); c.countLeaders(1, 2) == 0; time.Sleep(tickInterval) {
