@@ -76,6 +76,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [The cost of keeping small and busy segments current](segment-maintenance.md)
 - [Following a live PostgreSQL](subscriptions.md)
 - [Proving that a subscription lacks no change](subscription-continuity.md)
+- [Foreign keys of subscribed tables](subscription-foreign-keys.md)
 - [The change feed](change-feed.md)
 - [The migration features with real clients](migration-check.md)
 
@@ -117,6 +118,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [Credentials and privileges](security.md)
 - [The order of side effects](side-effect-order.md)
 - [Speculative plans: lookups that no statistic can justify](speculative-plans.md)
+- [A fallback for subqueries that fail on unneeded rows](subquery-fallback.md)
 - [Column statistics](statistics.md)
 - [Definitions stored as SQL text, and failed schema changes](stored-sql.md)
 - [Zones, templates, regular expressions and char(n)](text-semantics.md)
@@ -153,6 +155,10 @@ One file for each key decision, with its options, figures and failures. An entry
 - [The history checker's flags on 0.2.2](history-checker-flags.md)
 - [The contracts of etcd raft, Pebble and the PostgreSQL protocol](library-contracts.md)
 - [Showing that the tests can fail](mutations.md)
+- [Mutations that survived on 0.5.2](surviving-mutations.md)
+- [Do the random tests find the bugs of 0.4.0?](generators-for-lost-data.md)
+- [Generators of statements with several parts, and schema tests in each layout](statement-generators.md)
+- [What the generators of subscriptions and the change feed find](stream-generators.md)
 - [The tests of `4dbd9b3` that the product lacks](port.md)
 - [A model of the protocol as built](protocol-model.md)
 - [Simulating the whole cluster](simulation.md)

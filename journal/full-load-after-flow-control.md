@@ -41,3 +41,24 @@ No store was last in more than two of the slowest quarter. [What stands in the w
 ## Release 0.5.3
 
 It changes credits after a timeout, elections beside slow disks, and the batches of a scan's overlay. Slow syncs and stolen time are common on these machines, and one machine cannot show them at this load. So the same two questions are asked of it, on the same layout.
+
+The build was `d58b6b2b`, on a new cluster of that layout, with 150,000 regions, about 72,000 in a scan, and 67 queries a second. A warm-up of 25 s preceded **three runs** of 70 s at 200,000 transfers/s, on one growing ledger.
+A few load generators began up to 6 s late, so the ends of a run had less than the full rate. A run has 635 scans. **Both targets are missed in each.**
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Transfers; those that failed | 14,002,843; none | 14,003,077; none | 14,003,219; none |
+| Scan p50; p99 | 104; 337 | 114; 403 | 110; 397 |
+| Commit | 171; 967 | 181; 1,011 | 177; 718 |
+| Lookup | 29; 248 | 36; 246 | 32; 228 |
+| Mean phases of a commit: tick and credits; prewrite; timestamp; decision | 35; 101; 6; 39 | 35; 108; 7; 42 | 35; 105; 6; 40 |
+| Commit p99 of the best gateway; of the worst | 327; 1,871 | 310; 1,462 | 366; 1,202 |
+| The gateways' time that their hosts took, %: median; highest | 8; 60 | 11; 60 | 8; 59 |
+| The logged scans above 100 ms, medians: the last store; its wait for outcomes; its barrier; its run | 94; 59; 3; 2 | 93; 63; 3; 2 | 98; 67; 3; 2 |
+
+The medians lie between those of the two earlier clusters. No other release ran on these machines, so the table shows no gain or cost. The storage machines' times were not collected.
+The scans still wait for the outcomes of commits in flight, which take 180 ms, and for the gateways whose hosts take their cores.
+
+`tessel workload ledger verify` then read all 47 million new transfers in one snapshot, and compared 22 answers with the model, in 196 s. Nothing differed, and neither did the 15,876 answers that were checked under load.
+
+**The first load of the ledger failed** at 99%: one `COPY` got 58000, on a gateway whose host took up to 70% of its time, although the three stores of that region were idle ([K1475](bugs/K1475.md)). The second, on emptied nodes, took 45 s.

@@ -11,7 +11,7 @@ import (
 )
 
 // releaseVersion is the first heading of CHANGELOG.md.
-const releaseVersion = "0.5.2"
+const releaseVersion = "0.5.3"
 
 // newestClusterVersion is a variable so that a test can run the nodes of the next release.
 var newestClusterVersion = clusterversion.Newest

@@ -12,7 +12,6 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K138](K138.md) | A subquery or a join key runs before its guard | partly fixed |
 | [K139](K139.md) | All members of a batch share an unknown outcome | partly fixed |
 | [K149](K149.md) | All statements fail while the catalog has no majority after a schema change | partly fixed |
-| [K254](K254.md) | A scalar subquery with `*` or `VALUES` has no column name | open |
 | [K283](K283.md) | Rows of 8 MB take a store above its memory limit | partly fixed |
 | [K294](K294.md) | A node exits when a disk write fails | partly fixed |
 | [K622](K622.md) | A saturated triple of small machines stops most commits | partly fixed |
@@ -22,18 +21,13 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1264](K1264.md) | Changes of the catalog slow all commits | partly fixed |
 | [K1265](K1265.md) | An overload commits less than the capacity | partly fixed |
 | [K1266](K1266.md) | An unselective range on an indexed expression costs more than without the index | partly fixed |
-| [K1267](K1267.md) | A query with little memory fails on segments, and not on the row store | open |
-| [K1274](K1274.md) | Deletions do not free a small disk whose compactions do not fit | open |
-| [K1287](K1287.md) | An unavailable or very slow region affects its neighbors | open |
+| [K1287](K1287.md) | An unavailable or very slow region affects its neighbors | partly fixed |
 | [K1294](K1294.md) | A store of a zone that is wholly down cannot be decommissioned | open |
-| [K1351](K1351.md) | A subscriber that repeats `DEFAULT now()` keeps its own value | open |
-| [K1352](K1352.md) | The feed omits rows that the conversion of a key moves across a row filter | open |
-| [K1354](K1354.md) | A migration stops a subscription that omits inserts or updates | open |
-| [K1356](K1356.md) | A conversion misses a pending row that only the archive keeps | open |
+| [K1354](K1354.md) | A migration stops a subscription that omits inserts or updates | partly fixed |
 | [K1369](K1369.md) | Two sizes of a backup have no bound | open |
-| [K1380](K1380.md) | A view with an array of a domain may not restore into PostgreSQL | open |
-| [K1386](K1386.md) | A commit repeats a slow check without a bound | open |
-| [K1387](K1387.md) | A WITH that deletes a parent applies the action to the child that it inserts | open |
+| [K1395](K1395.md) | The dump of a row filter with an enum or a domain does not load into PostgreSQL | open |
+| [K1396](K1396.md) | A restart of an idle publisher stops an archive after a purge and `REFRESH` | open |
+| [K1501](K1501.md) | A dump with `concat` or `to_char` in a generated column or index does not load into PostgreSQL | open |
 | [L7](L7.md) | A range stays unavailable after an abandonment | open |
 | [L8](L8.md) | A transaction commits on a row whose lock it has lost | partly fixed |
 | [L31](L31.md) | A migration fails a long writer that cannot be rerun | open |
@@ -291,6 +285,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K251](K251.md) | `set_config` and `setval` fail with a row limit | fixed |
 | [K252](K252.md) | `COPY` cannot read the `regclass` values that it writes | fixed |
 | [K253](K253.md) | The references to a `WITH` item see different rows | fixed |
+| [K254](K254.md) | A scalar subquery with `*` or `VALUES` has no column name | fixed |
 | [K255](K255.md) | Short leaderships miss the sweep of an expired lock | fixed |
 | [K256](K256.md) | No garbage collection while the meta leader keeps changing | fixed |
 | [K257](K257.md) | Each change of the meta leader adds to the delay of garbage collection | fixed |
@@ -539,10 +534,12 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1261](K1261.md) | The first scan after a rebuild indexes the overlay while all others wait | fixed |
 | [K1262](K1262.md) | A store panics when it ingests two files with versions of one row | fixed |
 | [K1263](K1263.md) | A starting batch reads its tick while the queue replaces it | fixed |
+| [K1267](K1267.md) | A query with little memory fails on segments, and not on the row store | fixed |
 | [K1270](K1270.md) | The dictionaries of segments have no common limit | fixed |
 | [K1271](K1271.md) | A step of the wall clock changes four timeouts | fixed |
 | [K1272](K1272.md) | A store that its own rows have filled never frees its recycled logs | fixed |
 | [K1273](K1273.md) | One store without any free space stops the writes of its regions | fixed |
+| [K1274](K1274.md) | Deletions do not free a small disk whose compactions do not fit | fixed |
 | [K1280](K1280.md) | A slow meta leader gets ever more copies of a call | fixed |
 | [K1281](K1281.md) | Each store of a saturated triple gets the point reads of all three | fixed |
 | [K1282](K1282.md) | The notices for an unreachable store are each repeated ten times a second | fixed |
@@ -575,8 +572,11 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1348](K1348.md) | A subscription misses the truncation of a new partition | fixed |
 | [K1349](K1349.md) | The feed's deletes lack the default of a new column | fixed |
 | [K1350](K1350.md) | The feed sends a write under the former name of a root | fixed |
+| [K1351](K1351.md) | A subscriber that repeats `DEFAULT now()` keeps its own value | fixed |
+| [K1352](K1352.md) | The feed omits rows that the conversion of a key moves across a row filter | fixed |
 | [K1353](K1353.md) | A migration stops the subscription of an archive | fixed |
 | [K1355](K1355.md) | A pending change stops a subscription after a widening | fixed |
+| [K1356](K1356.md) | A conversion misses a pending row that only the archive keeps | fixed |
 | [K1360](K1360.md) | A migration commits after `node abandon` has lost its staged rows | fixed |
 | [K1361](K1361.md) | A missing manifest makes `check` and `restore` succeed with an older state | fixed |
 | [K1362](K1362.md) | One wrong clock makes `--keep` delete the backup's history, and ends slots and the backup | fixed |
@@ -586,7 +586,36 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1366](K1366.md) | A role without grants takes a gateway above its limit with statistics | fixed |
 | [K1367](K1367.md) | A role without grants stops a partition policy with temporary tables | fixed |
 | [K1368](K1368.md) | A cluster on an old copy of its disks writes a second history into its continuous backup | fixed |
+| [K1380](K1380.md) | A view with an array of a domain may not restore into PostgreSQL | fixed |
 | [K1385](K1385.md) | COMMIT does not end after a large UPDATE of a parent and references to it | fixed |
+| [K1386](K1386.md) | A commit repeats a slow check without a bound | fixed |
+| [K1387](K1387.md) | A WITH that deletes a parent applies the action to the child that it inserts | fixed |
+| [K1390](K1390.md) | A subscription streams past a rewrite that is pending here | fixed |
+| [K1391](K1391.md) | `copy_data = false` lets a pending change in unconverted | fixed |
+| [K1392](K1392.md) | An archive misses the rows of an unlogged period | fixed |
+| [K1393](K1393.md) | A purge stops an archive | fixed |
+| [K1394](K1394.md) | A write between two widenings of a limit stops a subscription past `ENABLE` | fixed |
+| [K1410](K1410.md) | A parameter that is cast to a domain is truncated | fixed |
+| [K1411](K1411.md) | A dump of 0.5.2 with a view of an array of a domain does not load | fixed |
+| [K1412](K1412.md) | CREATE VIEW fails if a keyword directly follows an unnamed subquery | fixed |
+| [K1430](K1430.md) | A drop or rename ignores the regclass literals of stored SQL | fixed |
+| [K1431](K1431.md) | Migrations of different schemas wait for each other and deadlock | fixed |
+| [K1432](K1432.md) | A large DELETE after a dropped foreign key never commits | fixed |
+| [K1433](K1433.md) | A staged statement at REPEATABLE READ is rerun without progress | fixed |
+| [K1434](K1434.md) | A timeout at the start of a rerun leaves an unverified command tag | fixed |
+| [K1435](K1435.md) | A migration that meets a staged change is rerun 100 times under its table lock | fixed |
+| [K1450](K1450.md) | An import hangs while its region's leader has no free space | fixed |
+| [K1451](K1451.md) | Every DELETE fails below a quarter of the reserve | fixed |
+| [K1452](K1452.md) | A store's compactions take its last bytes, and stall it | fixed |
+| [K1470](K1470.md) | An open transaction stays charged for the buffers of its last import | fixed |
+| [K1471](K1471.md) | Equally slow disks cause elections without end | fixed |
+| [K1472](K1472.md) | After a backward step of meta's clock, a change of leader stops writes for 2.3 s more | fixed |
+| [K1473](K1473.md) | A node with a stalled disk makes the other two split their votes | fixed |
+| [K1490](K1490.md) | A disputed region loses its only complete replica | fixed |
+| [K1491](K1491.md) | A cluster and its copy write two histories into one continuous backup | fixed |
+| [K1492](K1492.md) | `--keep 14` keeps a backup's history for 14 seconds | fixed |
+| [K1493](K1493.md) | `LOCK TABLE NOWAIT` fails right after another session has released the table | fixed |
+| [K1500](K1500.md) | A dump has a `CHECK` whose `ALTER TABLE` fails, and does not load | fixed |
 | [L1](L1.md) | A forward jump of all clocks drops partitions early | fixed |
 | [L4](L4.md) | Old meta disks forget named snapshots | fixed |
 | [L9](L9.md) | A store that is short of memory grants row locks without recording them | fixed |
