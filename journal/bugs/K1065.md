@@ -6,14 +6,14 @@ Status: partly fixed
 - **Symptom:** See the table. The command of "After a loss of writes" also failed outside `public`.
 - **Cause:** Pages were not rewritten when a feature arrived, and summaries omitted the limits of their pages. That command quoted a name that `tessel.data_loss` has already quoted.
 - **Fix:** The pages that were wrong are corrected. "Run" means that the behavior was observed on real processes; the other rows come from reading the pages and the code.
-- **Still open:** X11 is a broken promise, and so is a part of X8. X10, X12, X13, X22 and X25 wait for other bugs.
+- **Still open:** X11 is a broken promise, and so is a part of X8. X10, X12, X13 and X25 wait for other bugs.
 - **Test:** `TestListedNamesAcceptTheLossOfPartitionsAndOfTablesOutsidePublic` in `internal/integration/recovery`. X8 has `TestForeignKeyStaysValidOnlyWhileThePublisherEnforcesIt` and the expected failure `TestForeignKeyCoversRowsThatClientsWriteIntoSubscribedTables` in `internal/integration/subscription`. `TestBusyClientMeetsNoErrorAtGatewayStopWithDefaultDelay` in `internal/integration/operations` is an expected failure for X11.
 - **Tried for X11:** On paper only. A default delay of 30 s covers only pools with a shorter connection lifetime, and pgxpool's default is an hour. It would also delay every stop that has an idle client.
   The protocol has no message that asks a client to reconnect, so a full fix must pass the open connections and their sessions to the next process.
 
 | | Subject | State |
 | --- | --- | --- |
-| X1 | Every answer includes every acknowledged write | The README's summary omits that `REPEATABLE READ` keeps its first snapshot. P2 is right. |
+| X1 | Every answer includes every acknowledged write | Page corrected: the README's summary names the snapshot, which `REPEATABLE READ` keeps |
 | X2 | `pg_advisory_unlock_all()` does nothing | Page corrected: it releases the locks (run) |
 | X3 | S3 keys are not stored | Page corrected: a continuous backup stores them |
 | X4 | No command forces a group without a majority | Page corrected: `tessel node abandon` |
@@ -34,7 +34,7 @@ Status: partly fixed
 | X19 | Large inserts take no locks | Both pages corrected: keys are locked until the staging begins |
 | X20 | A reader waits for no writer | Page corrected: it does if the outcome is unavailable |
 | X21 | Space is free after the retention | No contradiction: that row is about a full disk, which ends the delay. The metric is about the safe point. |
-| X22 | A stream has no gap | The sentence is about splits, moves and failovers, and attached rows are as in PostgreSQL. Skipped changes after a rewrite are [K1142](K1142.md). |
+| X22 | A stream has no gap | The sentence is about splits, moves and failovers, and attached rows are as in PostgreSQL. Skipped changes after a rewrite were [K1142](K1142.md), which is fixed. |
 | X23 | `REPLICATION` reads without `SELECT` | The promise now says so, as in PostgreSQL |
 | X24 | The migration takes any ledger | Agrees now: a source transaction may have any size |
 | X25 | 512 MiB suffice | The page names the exception, which is [K283](K283.md) |

@@ -10,4 +10,4 @@ Status: fixed
 - **Rejected:** Deletes and inserts, as in 0.4.0: they double the rows of a subscriber that has filled the column itself, whereas an update that matches no row changes nothing.
   Deletes with only the old columns: a PostgreSQL subscriber compares all of its own columns, and takes the missing ones as NULL. `TRUNCATE` and inserts: see [K1142](K1142.md).
 - **Cost:** One update for each row, which a subscriber without an index finds by a scan, as it did the deletes of 0.4.0. This was not timed. A publication with deletes gets these updates even if it has no others.
-- **Test:** `TestSubscriberGetsTheValuesOfAVolatileDefault`, `TestVolatileDefaultOnBothSidesDoublesNoRow` and `TestCommitIsTheDifferenceOfEachTablesRows` in `internal/integration/changefeed`.
+- **Test:** `TestSubscriberGetsTheValuesOfAVolatileDefault`, `TestVolatileDefaultOnBothSidesKeepsASubscriberEqual` and `TestCommitIsTheDifferenceOfEachTablesRows` in `internal/integration/changefeed`.

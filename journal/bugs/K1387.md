@@ -8,6 +8,6 @@ Status: fixed
 - **Fix:** The parts already run in PostgreSQL's order. Before the actions of a part, the new references of the earlier parts are checked. Actions that other actions cause still come after those of all parts, as in PostgreSQL.
 - **Rejected:** Running all checks first would refuse `WITH i AS (INSERT INTO c ...) DELETE FROM p`, which PostgreSQL accepts.
 - **Limit:** An item that another part reads runs to its end first. PostgreSQL alternates between the rows of both, and leaves that order unspecified.
-  The references that an action writes are checked after all actions. So where one part cascades a new key to a row, and another part's cascade deletes both, both actions apply; PostgreSQL fails with 23503 between them.
+  The references that an action writes are checked after all actions. So where one part cascades a new key to a row, and another part's cascade deletes both, both actions apply; PostgreSQL fails with 23503 between them: [K1511](K1511.md).
 - **Cost:** None: the same checks run earlier.
 - **Test:** `TestWithCannotReferToTheKeyThatItDeletes` in `internal/integration/queries`, `testdata/foreign_keys.sql` in `internal/integration/protocol`, and `TestGeneratedStatementPartsWithForeignKeys` in `internal/sql/sqltest`.

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `idle_in_transaction_session_timeout` defaulted to 0, and did not cover a stalled `COPY` or result. Nothing revisited an empty segment after its region had merged. Short scans never used segments.
 - **Fix:** The default is one hour, and covers those stalls. Empty segments are offered to the builder each minute. A short scan turns to segments after 1,024 deleted rows.
 - **Cost:** A transaction that idles for an hour is closed unless it sets the timeout to 0. After a million deletions the first row took 6 ms.
-- **Test:** `TestForgottenTransactionsEndByDefault` and `TestEmptySegmentsAreJoinedAfterTheirRegionsMerge` in `internal/integration/memory`; `TestShortScanPassesDeletedRowsThroughSegments` in `internal/scan`
+- **Test:** `TestForgottenTransactionsEndByDefault` and `TestEmptyRegionsHaveOneSegmentFile` in `internal/integration/memory`; `TestShortScanPassesDeletedRowsThroughSegments` in `internal/scan`

@@ -1,6 +1,7 @@
 package isolation_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -46,5 +47,31 @@ func TestWaiterFollowsARowToItsNewPrimaryKey(t *testing.T) {
 		f.First.Run("BEGIN; UPDATE accounts SET id = 9 WHERE id = 1")
 		f.Second.Run("BEGIN; SELECT count(*) FROM accounts")
 		require.Equal(t, "UPDATE 3", f.RunBesideLockHolder("UPDATE accounts SET balance = 2 * balance"))
+	})
+}
+
+func TestDeadlockOfAnImportWithAStagedCommitEndsInTime(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K1510", "duration of the deadlock") {
+		return
+	}
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		const importKeys = "SET tessel.staging_threshold = '64kB'; INSERT INTO entries SELECT id, repeat('x', 600) FROM %s id"
+		f.First.Run("CREATE TABLE entries (id int PRIMARY KEY, padding text)")
+		f.TransferTableLeader("entries", "store-1")
+		f.First.Run("CALL tessel.split_at('entries', 8000)")
+		f.TransferTableLeader("entries", "store-2")
+		// With a delay, both leaders receive their prewrites before the refusal of one cancels the other.
+		f.Network.SetDelay(func(_, _ string) time.Duration { return 200 * time.Microsecond })
+		f.Second.Run("BEGIN; " + fmt.Sprintf(importKeys, "generate_series(9000, 12000)"))
+		// The first rows stay buffered, so the commit prewrites the key 4000, and waits for the row lock of the key 9000.
+		commit := f.First.Send(fmt.Sprintf(importKeys, "unnest(ARRAY[4000, 9000] || array(SELECT generate_series(1, 3000)))"))
+		require.Equal(t, harness.WaitingResult, commit.GetResult())
+		startTime := time.Now()
+		result := <-f.Second.Send(fmt.Sprintf(importKeys, "generate_series(4000, 7000)"))
+		duration := time.Since(startTime)
+		f.Second.Run("ROLLBACK")
+		require.Contains(t, []string{"INSERT 0 3001", "error 40P01"}, result)
+		require.Equal(t, "INSERT 0 3002", <-commit)
+		require.Less(t, duration, deadlockTimeout, "duration of the deadlock")
 	})
 }

@@ -207,3 +207,15 @@ func TestWithCannotReferToTheKeyThatItDeletes(t *testing.T) {
 		f.First.RequireError("WITH removed AS (DELETE FROM parents) INSERT INTO children VALUES (1, 1)", sqlerror.ForeignKeyViolation)
 	})
 }
+
+func TestWithCannotCascadeAKeyThatAnotherCascadeDeletes(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K1511", `actual\s*: "UPDATE 1"`) {
+		return
+	}
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run(`CREATE TABLE owners (id int PRIMARY KEY); CREATE TABLE parents (id int PRIMARY KEY, owner_id int REFERENCES owners ON DELETE CASCADE);
+			CREATE TABLE children (id int PRIMARY KEY, parent_id int REFERENCES parents ON UPDATE CASCADE ON DELETE CASCADE)`)
+		f.First.Run("INSERT INTO owners VALUES (1); INSERT INTO parents VALUES (1, 1); INSERT INTO children VALUES (1, 1)")
+		require.Equal(t, "error 23503", <-f.First.Send("WITH removed AS (DELETE FROM owners) UPDATE parents SET id = 2"))
+	})
+}

@@ -150,6 +150,21 @@ func TestArchiveStopsAfterAnUnloggedPeriodButNotAfterAPurge(t *testing.T) {
 	}
 }
 
+func TestArchiveNoticesADeleteOfAnUnloggedPeriod(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K1512", "the subscription streams on with a deleted row") {
+		return
+	}
+	f := startFixture(t, plainEntries)
+	f.source.Run(firstEntry + "; ALTER PUBLICATION all_tables SET (publish = 'insert, update, delete')")
+	f.target.Run(f.formatCreate("all_tables"))
+	f.requireEqualTables("entries")
+	f.source.Run("ALTER TABLE entries SET UNLOGGED; DELETE FROM entries; ALTER TABLE entries SET LOGGED")
+	f.source.Run("INSERT INTO entries VALUES (2, 2, 2)")
+	if f.waitUntilApplied() == "" {
+		require.Equal(t, "2", f.target.Run("SELECT id FROM entries ORDER BY id"), "the subscription streams on with a deleted row")
+	}
+}
+
 func TestConversionReachesAPendingRowThatThePublisherHasRemoved(t *testing.T) {
 	const convertAmount, unconverted = "ALTER TABLE entries ALTER amount TYPE numeric USING amount * 100", `column "amount" that ALTER TABLE ... USING has not converted`
 	const writeAndRemove = "INSERT INTO entries VALUES (3, 3, 3); DELETE FROM entries WHERE id = 3"
