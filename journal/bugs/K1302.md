@@ -7,6 +7,6 @@ Status: fixed
   A shared request behind an exclusive one got 40P01 where PostgreSQL reorders the queue, and had no `pg_blocking_pids`.
 - **Fix:** A writer that has waited 1 s for any lock gets only the drain's first timeout. That victim is not rerun. A search takes the shared requests of a cycle out of the queues of advisory locks before it chooses a victim.
 - **Rejected:** Dequeuing every waiter. The victim's rerun then took the lock again before the waiter's next poll, and closed the same cycle.
-- **Remains:** `pg_blocking_pids` does not name the writers for which a schema change drains.
+- **Remains:** `pg_blocking_pids` does not name the writers for which a schema change drains: [K1513](K1513.md).
 - **Cost:** A deadlock of a transaction-level advisory lock and a row needs one more search.
 - **Test:** `deadlock_test.go` in `internal/integration/isolation`.

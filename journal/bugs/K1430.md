@@ -8,5 +8,5 @@ Status: fixed
 - **Fix:** Each drop searches for the names that it removes, and fails with 2BP01 or cascades. A rename rewrites the literals. Only the definitions whose text has the name are bound.
 - **Rejected:** Refusing the rename. PostgreSQL allows it, and any role could then block a rotation with a temporary view. For that reason a partition policy ignores the literals too.
   A definition lock for the race is needless: the name is not checked at the definition, so both commits equal the order in which the drop comes first.
-- **Remains:** `CASCADE` leaves a domain that names the relation, where PostgreSQL drops it with its columns.
+- **Remains:** `CASCADE` leaves a domain that names the relation, where PostgreSQL drops it with its columns: [K1514](K1514.md).
 - **Test:** `relation_literals.sql` of `TestMatchesPostgres` in `internal/integration/protocol`.

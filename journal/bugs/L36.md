@@ -9,4 +9,4 @@ Status: partly fixed
   - A waiter does not follow a row to its new primary key. The deletion has a mark but not the new key, which would change the stored format.
   - The holder of a table lock fails at a staged change. The writer waits for that holder, so only one of them can commit, unless the lock waits for the writer ([L31](L31.md)).
   - An unguarded debit fails after 10 s behind guards, and a failed rerun after staged rows drops the savepoints. Nothing was tried for these two.
-- **Test:** `TestInsertWaitsForAnImportOfItsKey` in `internal/integration/isolation` and `TestConcurrentChangesOfDifferentObjectsNeverConflict` in `internal/integration/ddl`. `TestWaiterFollowsARowToItsNewPrimaryKey` is an expected failure.
+- **Test:** `TestInsertWaitsForAnImportOfItsKey` in `internal/integration/isolation` and `TestConcurrentChangesOfDifferentObjectsNeverConflict` in `internal/integration/ddl`. `TestWaiterFollowsARowToItsNewPrimaryKey` and `TestTableLockHolderChangesARowWithAStagedChange` in `internal/integration/isolation` are expected failures. The debit and the savepoints have none.

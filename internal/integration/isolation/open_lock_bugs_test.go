@@ -75,3 +75,34 @@ func TestDeadlockOfAnImportWithAStagedCommitEndsInTime(t *testing.T) {
 		require.Less(t, duration, deadlockTimeout, "duration of the deadlock")
 	})
 }
+
+func TestTableLockHolderChangesARowWithAStagedChange(t *testing.T) {
+	if knownbug.ExpectFailure(t, "L36", `actual\s*: "error 40001"`) {
+		return
+	}
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		f.First.Run("CREATE TABLE entries (id int PRIMARY KEY, amount int); INSERT INTO entries SELECT generate_series(1, 3000), 0")
+		f.First.Run("SET tessel.staging_threshold = '1kB'; BEGIN; UPDATE entries SET amount = 1")
+		migration := f.Second.Send("BEGIN; LOCK TABLE entries; UPDATE entries SET amount = 2 WHERE id = 2000 RETURNING gen_random_uuid() IS NULL; COMMIT")
+		time.Sleep(5 * time.Second)
+		f.First.Run("ROLLBACK")
+		require.Equal(t, "COMMIT", <-migration)
+	})
+}
+
+func TestBlockingPidsNameTheWriterThatAMigrationAwaits(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K1513", `actual\s*: "\{\}"`) {
+		return
+	}
+	harness.RunOnCluster(t, func(t *testing.T, f harness.Fixture) {
+		monitor := harness.Client{Conn: f.Connect("gateway-1"), T: t}
+		f.First.Run("BEGIN; UPDATE accounts SET balance = 5 WHERE id = 1")
+		migration := f.Second.Send(harness.AddNote)
+		time.Sleep(500 * time.Millisecond)
+		blockingPIDs := monitor.Run(fmt.Sprintf("SELECT pg_blocking_pids(%d)", f.Second.PgConn().PID()))
+		require.Empty(t, migration, "the migration has not waited")
+		f.First.Run("COMMIT")
+		require.Equal(t, "ALTER TABLE", <-migration)
+		require.Equal(t, fmt.Sprintf("{%d}", f.First.PgConn().PID()), blockingPIDs)
+	})
+}
