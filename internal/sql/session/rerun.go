@@ -83,6 +83,11 @@ func (s *Session) restoreInitialState() {
 	s.connectionState, *t = restored.connection, restored.transaction
 }
 
+// isAtStartOfRerun reports whether the running statement is the first one of a rerun, whose snapshot beginAttempt has taken.
+func (t *transaction) isAtStartOfRerun() bool {
+	return t.initial != nil && t.initial.isRestored && len(t.log.ListEntries()) == 0
+}
+
 // isConflict reports whether err is due to a concurrent transaction.
 func isConflict(err error) bool {
 	return clustererror.HasType[*txn.ConflictError](err) || errors.Is(err, catalog.ErrTableChanged) || errors.Is(err, errEstimateRefuted)

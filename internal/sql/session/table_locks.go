@@ -179,6 +179,9 @@ func (x *execution) checkLockedTables(tables []*catalog.Relation) error {
 	s, t, lockTS := x.session, &x.session.transaction, x.session.tableLocks.GetLockTS()
 	if lockTS <= t.buffer.Transaction.GetStatementTS() {
 		return nil
+	} else if t.isAtStartOfRerun() {
+		// A lock of the first statement precedes the snapshot, but this attempt has begun without it. The next one keeps it.
+		return catalog.ErrTableChanged
 	}
 	current, err := s.getCatalogAt(x.ctx, lockTS)
 	if err == nil && !t.hasCommittedDefinitions(current.WithoutUncommittedChanges(), t.snapshot.AddPartitions(tables)) {
