@@ -127,7 +127,7 @@ func (c *catalogChange) isSentAsTruncation(target *table) bool {
 	}
 	versions := c.listVersions(before)
 	last := versions[len(versions)-1].Relation
-	if last.TruncateCount != before.TruncateCount || len(versions) == 1 && !addsStableColumn(before, target) {
+	if len(versions) == 1 || last.TruncateCount != before.TruncateCount {
 		return len(versions) > 1
 	}
 	losesIdentity := publication.ListKeyIDs(before.Table) == nil ||
@@ -135,17 +135,6 @@ func (c *catalogChange) isSentAsTruncation(target *table) bool {
 		slices.ContainsFunc(publication.ListKeyIDs(last.Table), func(id schema.ColumnID) bool { return before.Table.FindColumnByID(id) < 0 })
 	return losesIdentity && target.publishes(catalog.PublishInsert|catalog.PublishDelete) && !target.hasCondition() &&
 		!slices.ContainsFunc(c.next.ListForeignKeys(target.ID), func(key *catalog.ForeignKey) bool { return key.Parent.ID == target.ID })
-}
-
-// addsStableColumn reports whether target, unless it is partitioned, publishes a column with a default such as now() that before lacks.
-func addsStableColumn(before *catalog.Relation, target *table) bool {
-	return !target.IsPartitioned() && slices.ContainsFunc(target.ordinals, func(ordinal int) bool {
-		return isNewStableColumn(before.Table, target.Table.Columns[ordinal])
-	})
-}
-
-func isNewStableColumn(previous *schema.Table, column schema.Column) bool {
-	return column.IsAddedWithStableDefault && previous.FindColumnByID(column.ID) < 0
 }
 
 // planTable plans a table whose target is not truncated. from is nil unless it was published before the commit.
@@ -191,7 +180,7 @@ func planTable(plan *readPlan, versions []catalog.RetiredTable, from, to *source
 // listStableColumnIDs returns the columns that the commit adds to from, which may be nil, with a default such as now().
 func listStableColumnIDs(from, to *source) (ids []schema.ColumnID) {
 	for i := 0; from != nil && from.target.ID == to.target.ID && i < len(to.Table.Columns); i++ {
-		if isNewStableColumn(from.target.Table, to.target.Table.Columns[i]) {
+		if to.target.Table.Columns[i].IsAddedWithStableDefault && from.target.Table.FindColumnByID(to.target.Table.Columns[i].ID) < 0 {
 			ids = append(ids, to.Table.Columns[i].ID)
 		}
 	}

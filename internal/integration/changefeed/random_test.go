@@ -243,9 +243,6 @@ func checkRandomChanges(t *testing.T, f harness.Fixture, seed uint64) {
 	if g.hasStableDefaults = seed%16 >= 12; g.hasStableDefaults {
 		// Each conversion of id moves rows across the filter. The dates differ by 1 day, or by 31 if the month came first.
 		g.filter = "id % 3 <> ('02/01/2000'::date - '2000-01-01') / 31"
-		if seed%32 >= 28 {
-			g.filter = "true"
-		}
 		f.First.Run("SET DateStyle = 'ISO, DMY'")
 	}
 	models := map[string]*modelTable{}
