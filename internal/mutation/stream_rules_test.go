@@ -5,7 +5,7 @@ const (
 	migrationGenerator      = "integration/subscription GeneratedMigrations"
 	feedGenerator           = "integration/changefeed RandomChanges"
 	// The generator needs more than its default seeds for the mutations with migrationTests.
-	migrationTests = "integration/subscription PendingChangeIsWidened|AfterAnUnloggedPeriod|PendingRowThat"
+	migrationTests = "integration/subscription PendingChangeIsWidened|AfterAnUnloggedPeriod|WithoutRemovals|PendingRowThat"
 )
 
 var streamMutations = []mutation{

@@ -433,7 +433,9 @@ func (t *tableComparison) setAllowedDifferences() {
 		t.next.AllowsExtraRows, t.next.AllowsMissingRows = t.previous.AllowsExtraRows, t.previous.AllowsMissingRows
 		t.next.AllowsUpdatedRows = t.previous.AllowsUpdatedRows && !isMigrated
 	case isMigrated || t.movedLeaves != nil:
-		t.next.AllowsExtraRows, t.next.AllowsMissingRows = t.table.keepsRemovedRows(), !t.table.HasActions("i")
+		// A new file alone may hide a published delete or truncation, which looks like a purge by the other action.
+		publishesRemovals := t.table.HasActions("d") || t.table.HasActions("t")
+		t.next.AllowsExtraRows, t.next.AllowsMissingRows = t.table.keepsRemovedRows() && (isMigrated || !publishesRemovals), !t.table.HasActions("i")
 		t.next.AllowsUpdatedRows = !t.table.HasActions("u") && !isMigrated
 	}
 }

@@ -25,9 +25,17 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1294](K1294.md) | A store of a zone that is wholly down cannot be decommissioned | open |
 | [K1354](K1354.md) | A migration stops a subscription that omits inserts or updates | partly fixed |
 | [K1369](K1369.md) | Two sizes of a backup have no bound | open |
+| [K1393](K1393.md) | A purge stops an archive | partly fixed |
 | [K1395](K1395.md) | The dump of a row filter with an enum or a domain does not load into PostgreSQL | open |
 | [K1396](K1396.md) | A restart of an idle publisher stops an archive after a purge and `REFRESH` | open |
+| [K1475](K1475.md) | An import on a starved gateway can get 58000 while its regions move | open |
 | [K1501](K1501.md) | A dump with `concat` or `to_char` in a generated column or index does not load into PostgreSQL | open |
+| [K1510](K1510.md) | A deadlock of an import with the commit of another lasts 10 s | open |
+| [K1511](K1511.md) | A WITH cascades a new key to a row that another cascade deletes | open |
+| [K1512](K1512.md) | An archiving subscription misses a delete of an unlogged period | partly fixed |
+| [K1513](K1513.md) | `pg_blocking_pids` omits the writers that a schema change waits for | open |
+| [K1514](K1514.md) | `DROP ... CASCADE` leaves a domain that names the dropped relation | open |
+| [K1515](K1515.md) | ON CONFLICT with other locks gets 40001 beside a long build of a unique index | open |
 | [L7](L7.md) | A range stays unavailable after an abandonment | open |
 | [L8](L8.md) | A transaction commits on a row whose lock it has lost | partly fixed |
 | [L31](L31.md) | A migration fails a long writer that cannot be rerun | open |
@@ -593,7 +601,6 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1390](K1390.md) | A subscription streams past a rewrite that is pending here | fixed |
 | [K1391](K1391.md) | `copy_data = false` lets a pending change in unconverted | fixed |
 | [K1392](K1392.md) | An archive misses the rows of an unlogged period | fixed |
-| [K1393](K1393.md) | A purge stops an archive | fixed |
 | [K1394](K1394.md) | A write between two widenings of a limit stops a subscription past `ENABLE` | fixed |
 | [K1410](K1410.md) | A parameter that is cast to a domain is truncated | fixed |
 | [K1411](K1411.md) | A dump of 0.5.2 with a view of an array of a domain does not load | fixed |
@@ -611,10 +618,12 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K1471](K1471.md) | Equally slow disks cause elections without end | fixed |
 | [K1472](K1472.md) | After a backward step of meta's clock, a change of leader stops writes for 2.3 s more | fixed |
 | [K1473](K1473.md) | A node with a stalled disk makes the other two split their votes | fixed |
+| [K1474](K1474.md) | A leader with a slow disk stays if one follower's syncs take 250 ms | fixed |
 | [K1490](K1490.md) | A disputed region loses its only complete replica | fixed |
 | [K1491](K1491.md) | A cluster and its copy write two histories into one continuous backup | fixed |
 | [K1492](K1492.md) | `--keep 14` keeps a backup's history for 14 seconds | fixed |
 | [K1493](K1493.md) | `LOCK TABLE NOWAIT` fails right after another session has released the table | fixed |
+| [K1494](K1494.md) | The rerun of a migration at REPEATABLE READ misses committed rows | fixed |
 | [K1500](K1500.md) | A dump has a `CHECK` whose `ALTER TABLE` fails, and does not load | fixed |
 | [L1](L1.md) | A forward jump of all clocks drops partitions early | fixed |
 | [L4](L4.md) | Old meta disks forget named snapshots | fixed |

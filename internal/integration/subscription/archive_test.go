@@ -135,22 +135,23 @@ func TestRevertedConversionLetsAnArchiveApplyItsPendingChange(t *testing.T) {
 	f.target.RequireResult("SELECT sum(amount)::int FROM entries", "1000")
 }
 
-func TestArchiveStopsAfterAnUnloggedPeriodButNotAfterAPurge(t *testing.T) {
+func TestArchiveStopsAfterAnUnloggedPeriod(t *testing.T) {
 	f := startFixture(t, plainEntries)
-	for actions, purgeSQL := range map[string]string{"insert, update": "DELETE FROM", "insert, update, delete": "TRUNCATE", "insert, truncate": "DELETE FROM"} {
-		f.source.Run(fmt.Sprintf("%s; ALTER PUBLICATION all_tables SET (publish = '%s')", firstEntry, actions))
+	const insert = "INSERT INTO entries VALUES (3, 3, 3)"
+	for _, c := range []struct{ actions, unloggedSQL string }{
+		{"insert, update", insert}, {"insert, update, delete", insert}, {"insert, truncate", insert}, {"insert, update, delete", "DELETE FROM entries WHERE id = 2"},
+	} {
+		f.source.Run(fmt.Sprintf("%s; INSERT INTO entries VALUES (2, 2, 2); ALTER PUBLICATION all_tables SET (publish = '%s')", firstEntry, c.actions))
 		f.target.Run(f.formatCreate("all_tables"))
 		f.requireEqualTables("entries")
-		f.runWhileBehind(purgeSQL+" entries; INSERT INTO entries VALUES (2, 2, 2); UPDATE entries SET fee = 5", "VACUUM FULL entries")
-		require.Empty(t, f.waitUntilApplied(), actions)
-		f.source.Run("ALTER TABLE entries SET UNLOGGED; INSERT INTO entries VALUES (3, 3, 3); ALTER TABLE entries SET LOGGED")
+		f.source.Run("ALTER TABLE entries SET UNLOGGED;" + c.unloggedSQL + "; ALTER TABLE entries SET LOGGED")
 		f.requireStop(differentRows)
 		f.target.Run("DROP SUBSCRIPTION follower")
 		f.runOnBoth("TRUNCATE entries")
 	}
 }
 
-func TestArchiveNoticesADeleteOfAnUnloggedPeriod(t *testing.T) {
+func TestArchiveNoticesADeleteOfAllRowsInAnUnloggedPeriod(t *testing.T) {
 	if knownbug.ExpectFailure(t, "K1512", "the subscription streams on with a deleted row") {
 		return
 	}
@@ -159,10 +160,29 @@ func TestArchiveNoticesADeleteOfAnUnloggedPeriod(t *testing.T) {
 	f.target.Run(f.formatCreate("all_tables"))
 	f.requireEqualTables("entries")
 	f.source.Run("ALTER TABLE entries SET UNLOGGED; DELETE FROM entries; ALTER TABLE entries SET LOGGED")
-	f.source.Run("INSERT INTO entries VALUES (2, 2, 2)")
 	if f.waitUntilApplied() == "" {
-		require.Equal(t, "2", f.target.Run("SELECT id FROM entries ORDER BY id"), "the subscription streams on with a deleted row")
+		require.Equal(t, "0", f.target.Run("SELECT count(*) FROM entries"), "the subscription streams on with a deleted row")
 	}
+}
+
+func requirePurgeDoesNotStop(t *testing.T, actions, purgeSQL string) {
+	f := startFixture(t, plainEntries)
+	f.source.Run(fmt.Sprintf("%s; ALTER PUBLICATION all_tables SET (publish = '%s')", firstEntry, actions))
+	f.target.Run(f.formatCreate("all_tables"))
+	f.requireEqualTables("entries")
+	f.runWhileBehind(purgeSQL+" entries; INSERT INTO entries VALUES (2, 2, 2); UPDATE entries SET fee = 5", "VACUUM FULL entries")
+	require.Empty(t, f.waitUntilApplied(), "the purge has stopped the subscription")
+}
+
+func TestPurgeDoesNotStopAnArchiveWithoutRemovals(t *testing.T) {
+	requirePurgeDoesNotStop(t, "insert, update", "DELETE FROM")
+}
+
+func TestPurgeDoesNotStopAnArchiveWithDeletes(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K1393", "the purge has stopped the subscription") {
+		return
+	}
+	requirePurgeDoesNotStop(t, "insert, update, delete", "TRUNCATE")
 }
 
 func TestConversionReachesAPendingRowThatThePublisherHasRemoved(t *testing.T) {

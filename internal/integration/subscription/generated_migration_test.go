@@ -86,6 +86,7 @@ func (g *migrationGenerator) runRandomSteps(allowsUnlogged bool) {
 			g.run(g.source, "%s; %s", g.addRow(), g.removeRows("delete", "DELETE FROM entries"))
 		case choice == 1:
 			g.run(g.source, "%s; %s", g.removeRows("truncate", "TRUNCATE entries"), g.addRow())
+			g.mayStop = g.mayStop || g.actions == "insert, update, delete" // The publisher's catalog is the same after a delete of an unlogged period.
 		case choice == 2:
 			g.run(g.source, "VACUUM FULL entries")
 		case choice == 3 && allowsUnlogged:
