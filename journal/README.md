@@ -151,6 +151,7 @@ One file for each key decision, with its options, figures and failures. An entry
 - [The fault check of 0.5.0](fault-check-0.5.0.md)
 - [The fixes of lost data in 0.5.0: checks, cost and leads](fixes-of-0.5.0.md)
 - [The fault check of 0.5.1, and of its fixes](fault-check-0.5.1.md)
+- [The fault check of 0.5.3](fault-check-0.5.3.md)
 - [Fault testing on real processes](fault-testing.md)
 - [The history checker's flags on 0.2.2](history-checker-flags.md)
 - [The contracts of etcd raft, Pebble and the PostgreSQL protocol](library-contracts.md)
