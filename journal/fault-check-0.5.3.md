@@ -50,24 +50,7 @@ The runs had 244 faults, 270,792 commits, 18,398 splits, 12,274 merges and 46,63
 
 ## The violations
 
-- **A backfill missed a committed row (E).** A migration at `REPEA| P1, P4: results equal the model | 1,132,451 | 168, false alarms |
-| P2: fresh reads; bounded staleness; commit order | 316,997; 38,851; 270,792 | 0 |
-| P3: acknowledged commits are stored; failed ones are absent | 270,750; 30,543 | 0 |
-| P5: a dead writer's locks end within 5 s | 437 | 0 |
-| P6: results around disk faults; old disks are detected | 337,312; 11 | 106, false alarms |
-| No lost update; row locks exclude writers | 79,980; 16,264 | 0 |
-| Writers see schema changes; migrations see all writes | 29,837; 246 | 1 ([K1494](bugs/K1494.md)) |
-| Transactions that arrive whole get no 40001 | 95,875 | 0 |
-| A constraint error has a cause | 17,395 | 2, of which 1 is a false alarm |
-| Sequences; idempotency keys; `SKIP LOCKED`; advisory locks | 8,089; 2,504; 11,157; 9,008 | 0 |
-| Partitions; foreign keys; a subscriber's snapshots | 7,676; 5,139; 9,608 | 0 |
-| The feed's changes; no gap | 486,582; 506,903 | 10, false alarms |
-| Restores succeed; restored tables | 19; 304 | 0 |
-| No request reaches its client's timeout of 100 s | 536,635 | 0 |
-| No request lasts 10 s beyond its faults | 555,438 | 3 ([K1510](bugs/K1510.md)) |
-| Resumption within 1.5 s of a node's loss; 3 s of a zone's | 24; 7 | 0 |
-| A rolling restart or upgrade fails no query | 43,371 | 0 |
-| Recovery within 90 s; runs without a node's exit; `verify` | 255; 11; 11 | 3 | READ` lost its table lock in a pause of its gateway, and its rerun took the snapshot before the lock.
+- **A backfill missed a committed row (E).** A migration at `REPEATABLE READ` lost its table lock in a pause of its gateway, and its rerun took the snapshot before the lock.
   That repeated in 3 of 3 attempts, one on 0.5.2, and without a fault for the victim of a deadlock. After the fix, both cases held, and so did 13 forms of the migration as a query string and as a pipeline. E2 had no wrong result.
 - **Three imports of the same keys waited for 13 to 16 s without a fault (C).** They were in a deadlock that only a timeout of 10 s ends ([K1510](bugs/K1510.md), open).
   That repeated in 2 of 14 rounds, and in 2 of 18 on 0.5.2.

@@ -1,6 +1,6 @@
 # Mutations that survived on 0.5.2
 
-A run of all mutations on 0.5.2 left these uncaught. Each was traced to the test, to a second mechanism or to the product, and run again after its repair.
+A run of all 190 mutations on 0.5.2 caught 186, and left these uncaught. Each was traced to the test, to a second mechanism or to the product, and run again after its repair. The whole set was not run again on 0.5.3.
 
 ## A check from before a staged file still counts
 
