@@ -7,5 +7,5 @@ Status: partly fixed
 - **Cause:** The comparison allowed extra rows only after a change of columns ([K1353](K1353.md)).
 - **Fix:** It allows them after any new file if the publication has neither deletes nor truncations.
 - **Undone:** Allowing them also if it has one of the two. That missed published removals without an error ([K1512](K1512.md)), which is worse than the stop.
-- **Remains:** With one of the two, such a purge stops the subscription, as in 0.5.2. `REFRESH PUBLICATION WITH (copy_data = false)` resumes it. So does the stop after a restart: [K1396](K1396.md).
+- **Remains:** With one of the two, such a purge stops the subscription. Release 0.5.2 stopped too, except with inserts and deletes but no updates, whose files it did not compare ([K1392](K1392.md)). That case was found by reading, and has no test. `REFRESH PUBLICATION WITH (copy_data = false)` resumes it. So does the stop after a restart: [K1396](K1396.md).
 - **Test:** `TestPurgeDoesNotStopAnArchiveWithoutRemovals` and `TestGeneratedMigrations` in `internal/integration/subscription`; `TestPurgeDoesNotStopAnArchiveWithDeletes` is an expected failure.
