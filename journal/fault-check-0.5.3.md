@@ -21,7 +21,7 @@ No limit was changed. The runs marked with * used loop devices, which drop unsyn
 | E2 | `f4410105` | 527063 | 102 | As E, with the fix of K1494 |
 | B2* | `6cb89f21` | 625369 | 88 | A shorter B, with a subscription, partitions and foreign keys |
 
-S and U added faults to the checker's own, and U replaced its kill of all nodes with restarts of one node at a time. Commits, replication, storage and meta have not changed since `6bd279e0`.
+S and U added faults to the checker's own, and U replaced its kill of all nodes with restarts of one node at a time. Since `6bd279e0`, commits, replication, storage and meta have had one change, which these runs lack: the choice of the region for outcomes beside a failed store ([K139](bugs/K139.md)).
 
 ## Results
 

@@ -172,7 +172,9 @@ func (b *batch) reviseOutcomeRange(hasPrimaryFailed bool) (hasMoved bool) {
 	}
 	b.mutex.Lock()
 	candidates := slices.DeleteFunc(slices.Clone(b.shares), func(candidate share) bool {
-		return candidate.Store == primaryStore || candidate.pendingCount > 0 || candidate.isUnavailable ||
+		// The store that leads a region at risk may lead a complete one too.
+		isExcludedStore := candidate.Store == primaryStore && (hasPrimaryFailed || !isAtRisk)
+		return isExcludedStore || candidate.pendingCount > 0 || candidate.isUnavailable ||
 			!isFaster(candidate.Store) && (!isAtRisk || math.IsInf(links.GetLatency(candidate.Store), 1))
 	})
 	b.mutex.Unlock()
